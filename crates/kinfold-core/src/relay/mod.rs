@@ -143,7 +143,7 @@ impl Mailboxes {
     ) -> Arc<Self> {
         let depot = alone::Alone::new(depot);
         let twins = Some(twins::Twins::new(membership, depot.clone()));
-        Arc::new(Self { twins, ..Self::of(Box::new(depot), limits, cache_bytes, places) })
+        Arc::new(Self::of(Box::new(depot), twins, limits, cache_bytes, places))
     }
 
     /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
@@ -154,13 +154,19 @@ impl Mailboxes {
         cache_bytes: usize,
         places: usize,
     ) -> Arc<Self> {
-        Arc::new(Self::of(depot, limits, cache_bytes, places))
+        Arc::new(Self::of(depot, None, limits, cache_bytes, places))
     }
 
-    fn of(depot: Box<dyn Cells>, limits: Limits, cache_bytes: usize, places: usize) -> Self {
+    fn of(
+        depot: Box<dyn Cells>,
+        twins: Option<twins::Twins>,
+        limits: Limits,
+        cache_bytes: usize,
+        places: usize,
+    ) -> Self {
         let gate = Arc::new(Gate::new(&limits));
         Self {
-            line: line::Line::new(gate.clone(), places, depot.is_shared()),
+            line: line::Line::new(gate.clone(), places, depot.is_shared() || twins.is_some()),
             gate,
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
@@ -169,7 +175,7 @@ impl Mailboxes {
             passes: Default::default(),
             sweep: Default::default(),
             commits: Default::default(),
-            twins: None,
+            twins,
             uncommitted: Default::default(),
             hearsay: Default::default(),
             noted: Default::default(),
