@@ -1,21 +1,27 @@
-//! A service whose S3 server hangs or loses an object, and whose relays die between an object and its head.
+//! Relays on real S3 servers, which hang, die or lose objects.
 
 #[path = "../../../kinfold/tests/sockets/bucket/story.rs"]
 mod story;
 
 use std::fs;
+use std::net::{SocketAddr, TcpListener};
 use std::process::{Child, Command};
+use std::sync::Arc;
 
-use kinfold::{BucketOptions, Import, JournalId, Relay, RelayOptions};
+use kinfold::{BucketOptions, JournalId, Relay, RelayOptions};
+use kinfold_cli::cluster::GUARDIANS;
 use kinfold_fleet::sites::{Plan, Server, State};
+use tokio_rustls::rustls::{ServerConfig, ServerConnection, crypto};
 
 use self::story::{Family, Folder, Hands, Objects, folder_of};
 use crate::cluster::Cluster;
-use crate::crowd::Crowd;
+use crate::drill::Drill;
 use crate::support::{PROGRAM, Rig, output, until};
+use crate::witness::{PHOTO_BYTES, Witness};
 
-/// Leaves out the crowd's rows.
-const OF_FAMILY: &str = "WHERE substr(name, 1, 32) IN (TABLE family)";
+fn cell() -> Rig {
+    Rig::start(Plan { bucket: true, ..Plan::of_twins(1, 3) })
+}
 
 /// Where SeaweedFS's own file server shows a folder.
 fn folder_url(rig: &Rig, folder: &str) -> String {
@@ -39,8 +45,7 @@ impl Hands for Rig {
     }
 
     async fn held_bytes(&self) -> u64 {
-        let sql = format!("SELECT sum(held_bytes) FROM kinfold.heads {OF_FAMILY}");
-        self.sql(0, &sql).unwrap().parse().unwrap()
+        self.total("held_bytes")
     }
 
     fn lose(&self, journal: JournalId, object: &str) {
@@ -61,42 +66,53 @@ impl Hands for Rig {
 
 #[test]
 #[ignore = "needs ./test-service"]
-fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_object() {
-    let rig = Rig::start(Plan::new(1, 3));
-    wrong_settings_are_named(&rig);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let mut cluster = runtime.block_on(Cluster::start(0));
-    cluster.contacts = vec![rig.contact().unwrap()];
-    let family = runtime.block_on(Family::found(&cluster));
-    rig.sql(0, "CREATE TABLE family AS SELECT name FROM kinfold.heads").unwrap();
-    let crowd = Crowd::start(&rig.dir.path().join("crowd"), rig.contact().unwrap());
-    runtime.block_on(async {
-        // The swap that names an object is the first to delete a leaf.
-        refuse(&rig, "DELETE ON kinfold.leaves");
-        family.upload(0, 200_000).await;
-        let written = || Some(rig.objects(family.journal)).filter(|it| !it.is_empty());
-        let stray = until("an object", written);
-        rig.set(&rig.servers(|it| matches!(it, Server::Relay(_))), State::Down).unwrap();
-        rig.sql(0, "DROP FUNCTION refuse CASCADE").unwrap();
-        rig.set_relays(3).unwrap();
-        until("another in its place", || {
-            written().filter(|it| it.len() == 1 && stray.keys().all(|name| !it.contains_key(name)))
-        });
+fn a_cell_outlasts_the_loss_of_all_objects_and_erases_those_of_a_deleted_identity() {
+    let rig = cell();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut cluster = Cluster::start(0).await;
+        cluster.contacts = vec![rig.contact().unwrap()];
+        let family = Family::found(&cluster).await;
+        family.upload(0, PHOTO_BYTES as usize).await;
         story::await_move(&rig).await;
-        family.catch_up(5, &[]).await;
-
-        family.outlast_an_outage_and_a_loss(&rig).await;
-        let sql = format!("SELECT count(*) < 4 FROM kinfold.leaves {OF_FAMILY}");
-        until("the photos to leave the cell", || (rig.sql(0, &sql).unwrap() == "t").then_some(()));
+        let lost = rig.objects(family.journal);
+        // Chunks that came too slowly went through the disks, and each twin has then hauled its own.
+        assert!((PHOTO_BYTES..4 * PHOTO_BYTES).contains(&lost.values().sum()), "{lost:?}");
+        lost.keys().for_each(|object| rig.lose(family.journal, object));
+        family.catch_up(1, &[0]).await;
+        story::await_move(&rig).await;
+        assert!(rig.objects(family.journal).values().sum::<u64>() >= PHOTO_BYTES);
         family.delete(&cluster, &rig).await;
     });
-    crowd.finish(rig.dir.path());
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_photo_goes_up_once_and_notes_go_on_while_the_bucket_fails() {
+    let rig = cell();
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    let sent_bytes = witness.upload("photo", PHOTO_BYTES);
+    assert!((PHOTO_BYTES..PHOTO_BYTES * 11 / 10).contains(&sent_bytes), "{sent_bytes} went up");
+    for guardian in GUARDIANS {
+        let wake = witness.wake(guardian);
+        assert!(wake["caught_up"] == true && wake["traffic"]["connections"] == 1, "{wake}");
+        assert!(wake["traffic"]["sent_bytes"].as_u64().unwrap() < PHOTO_BYTES / 10, "{wake}");
+    }
+    for state in [State::Silent, State::Down] {
+        drill.survive(&format!("the bucket is {state:?}"), |crowd| {
+            rig.set(&[Server::Bucket], state).unwrap();
+            crowd.save_photos();
+            crowd.await_notes_and_votes();
+            crowd.await_notes_and_votes();
+            rig.set(&[Server::Bucket], State::Up).unwrap();
+        });
+    }
+    drill.finish();
 }
 
 #[test]
 #[ignore = "needs ./test-service"]
 fn a_bucket_that_keeps_versions_is_given_no_value() {
-    let rig = Rig::start(Plan::new(1, 1));
+    let rig = cell();
     let (s3, script) = (rig.layout().bucket, rig.dir.path().join("versioning"));
     fs::write(&script, "s3.bucket.versioning -name kinfold -enable\n").unwrap();
     let master = format!("-master={}:{}.{}", s3.ip(), s3.port() + 4, s3.port() + 5);
@@ -105,7 +121,7 @@ fn a_bucket_that_keeps_versions_is_given_no_value() {
     );
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let mut cluster = Cluster::start(0).await;
-        cluster.contacts = vec![rig.contact().unwrap()];
+        cluster.contacts = vec![rig.contact_through(&[0]).unwrap()];
         let family = Family::found(&cluster).await;
         family.upload(0, 1_000_000).await;
         until("the refusal", || {
@@ -113,40 +129,28 @@ fn a_bucket_that_keeps_versions_is_given_no_value() {
             let log = fs::read_to_string(rig.folder(Server::Relay(0)).join("log")).unwrap();
             log.contains("Turn its versioning off").then_some(())
         });
-        assert_eq!(rig.total("bucket_up"), 0);
+        assert!(rig.ask_relay(0, "metrics").unwrap().contains("kinfold_bucket_up 0"));
         family.catch_up(1, &[]).await;
     });
 }
 
 #[test]
 #[ignore = "needs ./test-service"]
-fn only_the_first_relay_of_a_service_marks_a_bucket() {
-    let rig = Rig::start(Plan::new(1, 1));
+fn a_twin_names_a_wrong_bucket_and_marks_none() {
+    let rig = cell();
+    Witness::through(&rig, &[0]).upload("photo", PHOTO_BYTES);
+    rig.stop_relay(0).unwrap();
     let mut options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
     let unmounted = rig.dir.path().join("unmounted");
     options.bucket = Some(BucketOptions { folder: Some(unmounted.clone()), ..Default::default() });
-    (options.listen, options.metrics) = (([127, 0, 0, 1], 0).into(), None);
-    let (started, old) = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let old = Cluster::start(1).await;
-        old.relays[0].close().await.unwrap();
-        (Relay::start(options.clone()).await.map(drop), old)
-    });
-    let import =
-        Import { from: old.relay_options(0), relays: old.contacts.clone(), is_final_copy: None };
-    for outcome in [started, import.run(&options, |_, _| {}).map(drop)] {
-        assert!(
-            outcome.as_ref().is_err_and(|it| it.to_string().contains("no marker")),
-            "{outcome:?}"
-        );
-    }
+    let started = tokio::runtime::Runtime::new().unwrap().block_on(Relay::start(options)).map(drop);
+    assert!(started.as_ref().is_err_and(|it| it.to_string().contains("no marker")), "{started:?}");
     assert_eq!(fs::read_dir(unmounted).unwrap().count(), 0);
-}
 
-fn wrong_settings_are_named(rig: &Rig) {
     let (sound, folder) = (rig.relay_settings(0).unwrap(), rig.folder(Server::Relay(0)));
     fs::write(folder.join("wrong"), "AWS_ACCESS_KEY_ID=kinfold\nAWS_SECRET_ACCESS_KEY=hunter2")
         .unwrap();
-    let untrusted = rig.layout().etcd_clients(0);
+    let untrusted = serve_untrusted_tls();
     for (setting, value, cause) in [
         ("credentials_file", "wrong".into(), "Check the access key"),
         ("url", format!("http://{}/another", rig.layout().bucket), "/another: it answers 40"),
@@ -167,13 +171,21 @@ fn wrong_settings_are_named(rig: &Rig) {
     }
 }
 
-/// Fails each commit that would make this change to a row, until the function `refuse` is dropped.
-pub fn refuse(rig: &Rig, change: &str) {
-    let sql = format!(
-        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END';
-         CREATE TRIGGER refuse BEFORE {change} FOR EACH ROW EXECUTE FUNCTION refuse()"
-    );
-    rig.sql(0, &sql).unwrap();
+/// Shows each caller a certificate that no authority has signed.
+#[expect(deprecated, reason = "the relay uses this provider too")]
+fn serve_untrusted_tls() -> SocketAddr {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let config = ServerConfig::builder_with_provider(crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let config = config.with_single_cert(vec![made.cert.into()], made.signing_key.into());
+    let (config, listener) = (Arc::new(config.unwrap()), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            ServerConnection::new(config.clone()).unwrap().complete_io(&mut caller).ok();
+        }
+    });
+    address
 }
 
 /// A second real server, which shares no code with SeaweedFS. It ends with this value.

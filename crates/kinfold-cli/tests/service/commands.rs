@@ -50,8 +50,7 @@ fn up_starts_three_sites_and_down_ends_them() {
 #[ignore = "needs ./test-service"]
 fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
     let (dir, script) = (tempfile::tempdir().unwrap(), Path::new(ROOT).join("scripts/sites.jsonl"));
-    let mut run =
-        kinfold(dir.path(), "fleet run --cells 1 --postgres --relays 3 --dir fleet --history out");
+    let mut run = kinfold(dir.path(), "fleet run --cells 1 --bucket --dir fleet --history out");
     output(run.arg(&script));
     assert_eq!(processes_in(dir.path()), 0);
     let path = dir.path().join("out");
@@ -63,7 +62,7 @@ fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
         _ => None,
     });
     let counted: Vec<_> = counted.collect();
-    for server in ["etcd-a", "cell0-a", "cell0-b", "cell0-c", "relay-0", "relay-2", "bucket"] {
+    for server in ["relay-0", "relay-1", "relay-2", "bucket"] {
         assert!(counted.contains(&server.into()), "{server} is not among {counted:?}");
     }
 }
@@ -87,7 +86,7 @@ fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site(
         assert!(rows.iter().any(|row| row[Column::DiskBytes as usize] > 0), "{server}");
     }
     // The relays of sites 0 and 1.
-    let starts = [(7, 0), (8, 1)].map(|(machine, relay)| {
+    let starts = [(1, 0), (2, 1)].map(|(machine, relay)| {
         let log = dir.path().join(format!("data/{machine}/service/relay-{relay}/log"));
         std::fs::read_to_string(log).unwrap().matches("@127.0.0.1").count()
     });
@@ -98,7 +97,7 @@ fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site(
 fn a_local_fleet_ends_if_its_service_cannot_start() {
     let dir = tempfile::tempdir().unwrap();
     let (mut fleet, _ports) = local_fleet(dir.path());
-    // The first etcd finds a file in place of its folder.
+    // The first relay finds a file in place of its folder.
     std::fs::create_dir_all(dir.path().join("data")).unwrap();
     std::fs::write(dir.path().join("data/1"), "").unwrap();
     let failed = fleet.output().unwrap();
@@ -114,7 +113,7 @@ fn a_local_fleet_ends_if_its_service_cannot_start() {
 
 /// Eight hosts and a service of three relays and one cell, with ten ports for each machine.
 fn local_fleet(dir: &Path) -> (Command, Ports) {
-    let (root, ports) = (Path::new(ROOT), Ports::claim(180).unwrap());
+    let (root, ports) = (Path::new(ROOT), Ports::claim(120).unwrap());
     let mut fleet = Command::new(root.join("tools/local_fleet.sh"));
     fleet.env("KINFOLD", PROGRAM).arg(root.join("scenarios/machines/service.toml")).arg(dir);
     fleet.args(["8", "3", &ports.first().port().to_string(), "1"]);

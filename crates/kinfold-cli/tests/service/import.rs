@@ -125,7 +125,7 @@ fn a_lifted_ban_is_not_imported_again(rig: &Rig, relays: &[PathBuf]) {
 
 /// The commit that ends a copy is the first to list a seat.
 fn kill_amid_a_copy(rig: &Rig, relay: &Path) {
-    crate::bucket::refuse(rig, "INSERT ON kinfold.seats");
+    refuse(rig, "INSERT ON kinfold.seats");
     let mut import = command(rig, relay, &["--copy=final"]).stderr(Stdio::null()).spawn().unwrap();
     let has_rows = || rig.sql(0, "SELECT count(*) > 0 FROM kinfold.leaves").unwrap() == "t";
     until("half a copy", || has_rows().then_some(()));
@@ -142,4 +142,13 @@ fn folders_of_0_5_0_and_0_6_0_are_imported_too(rig: &Rig, relay: &Path) {
         assert!(Command::new("cp").args(["-R", &data]).arg(relay).status().unwrap().success());
         assert_eq!(import(rig, relay, &[]), Ok(json!({ "copied": 1 })), "{release}");
     }
+}
+
+/// Fails each commit that would make this change to a row, until the function `refuse` is dropped.
+fn refuse(rig: &Rig, change: &str) {
+    let sql = format!(
+        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END';
+         CREATE TRIGGER refuse BEFORE {change} FOR EACH ROW EXECUTE FUNCTION refuse()"
+    );
+    rig.sql(0, &sql).unwrap();
 }

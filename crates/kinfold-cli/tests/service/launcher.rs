@@ -22,15 +22,14 @@ fn a_primary_that_is_cut_off_is_replaced_and_an_empty_site_refills() {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
 fn no_server_outlives_a_launcher_that_is_killed() {
     let dir = tempfile::tempdir().unwrap();
     let mut command = Command::new(PROGRAM);
-    command.args(["fleet", "sites", "--relays=0", "service"]).current_dir(&dir);
+    command.args(["fleet", "sites", "--twins", "service"]).current_dir(&dir);
     command.arg("--until-stdin-ends").stdin(Stdio::piped());
     let mut launcher = command.stdout(Stdio::piped()).spawn().unwrap();
     BufReader::new(launcher.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    assert!(processes_in(dir.path()) > 20);
+    assert!(processes_in(dir.path()) > 6);
     launcher.kill().unwrap();
     launcher.wait().unwrap();
     until("the last process to end", || (processes_in(dir.path()) == 0).then_some(()));

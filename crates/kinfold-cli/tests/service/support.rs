@@ -40,17 +40,17 @@ impl Rig {
         self.sql(cell, &sql).unwrap();
     }
 
-    /// The sum over all relays of the samples whose names begin with `kinfold_` and `metric`.
-    pub fn total(&self, metric: &str) -> u64 {
-        let (relays, name) =
-            (self.servers(|it| matches!(it, Server::Relay(_))), format!("kinfold_{metric}"));
-        let all =
-            String::from_iter((0..relays.len()).map(|it| self.ask_relay(it, "metrics").unwrap()));
+    /// The sum of a relay's samples whose names begin with `kinfold_` and `name`.
+    pub fn metric(&self, relay: usize, name: &str) -> u64 {
+        let (all, name) = (self.ask_relay(relay, "metrics").unwrap(), format!("kinfold_{name}"));
         let samples = all.lines().filter(|line| line.starts_with(&name));
-        samples
-            .map(|it| it.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap())
-            .reduce(|a, b| a + b)
-            .unwrap()
+        samples.map(|it| it.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum()
+    }
+
+    /// The same over all relays.
+    pub fn total(&self, name: &str) -> u64 {
+        let relays = self.servers(|it| matches!(it, Server::Relay(_)));
+        (0..relays.len()).map(|relay| self.metric(relay, name)).sum()
     }
 }
 

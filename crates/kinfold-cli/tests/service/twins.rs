@@ -5,9 +5,11 @@
 use std::process::Command;
 use std::time::Duration;
 
+use kinfold::Contact;
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
 use kinfold_fleet::sites::{Plan, Server, State};
 
+use crate::crowd::Crowd;
 use crate::drill::Drill;
 use crate::support::{PROGRAM, Rig, output, until};
 use crate::witness::{PHOTO_BYTES, READER, Witness};
@@ -240,4 +242,25 @@ fn a_site_that_returns_catches_up_and_brings_no_banned_journal_back() {
     witness.find_uploads();
     until("the ban to hold", || is_refused().then_some(()));
     drill.finish();
+}
+
+#[test]
+fn while_one_cell_hangs_the_same_links_serve_the_other() {
+    // Phones are let in only by relays that forward, and those keep running.
+    let rig = Rig::start(Plan::of_twins(2, 9));
+    let addresses = (6..9).map(|relay| rig.layout().relay(relay).to_string());
+    let address = Some(Vec::from_iter(addresses).join("+"));
+    let contact = Contact { address, ..rig.contact().unwrap() };
+    let crowd = Crowd::start(&rig.dir.path().join("crowd"), contact);
+    crowd.await_notes_and_votes();
+    for cell in 0..2 {
+        let twins = Vec::from_iter((3 * cell..3 * cell + 3).map(Server::Relay));
+        let spared = rig.metric(3 * (1 - cell), "journals ") as usize;
+        rig.set(&twins, State::Silent).unwrap();
+        // After the first round, every guardian's link has a journal that hangs.
+        (0..3).for_each(|_| crowd.await_notes_of(spared));
+        rig.set(&twins, State::Up).unwrap();
+        crowd.await_notes_and_votes();
+    }
+    crowd.finish(rig.dir.path());
 }

@@ -447,21 +447,22 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
 
 #[test]
 fn uploads_that_await_their_commit_count_against_a_services_limit() {
-    upload_two_films_to_a_small_service([0, 0]);
+    upload_two_films_to_a_small_service([0, 0], 1);
 }
 
 #[test]
-fn uploads_to_two_relays_at_once_keep_to_a_services_limit() {
-    upload_two_films_to_a_small_service([0, 1]);
+fn uploads_to_two_relays_at_once_keep_to_twice_a_services_limit() {
+    upload_two_films_to_a_small_service([0, 1], 2);
 }
 
-fn upload_two_films_to_a_small_service(relays: [usize; 2]) {
+/// A twin takes all that another has taken, so each relay that phones dial may add its limit.
+fn upload_two_films_to_a_small_service(relays: [usize; 2], limits: u64) {
     const TOTAL_BYTES: u64 = 400_000;
-    let ((mut world, service), owners) = (crate::service::founded(1), [OWNER, SPARE[0]]);
+    let (mut world, owners) = (crate::cells::founded(), [OWNER, SPARE[0]]);
     world.found(owners[1], &[], &GUARDIANS, 0);
     world.only(&[&ROSTER[..], &owners[1..]].concat());
     world.only(&[]);
-    for relay in PHONES..PHONES + crate::service::RELAYS {
+    for relay in crate::cells::TWINS {
         world.peers[relay].config.limits.total_bytes_max = TOTAL_BYTES;
         world.restart(relay);
     }
@@ -469,8 +470,9 @@ fn upload_two_films_to_a_small_service(relays: [usize; 2]) {
         world.peers[owner].prefers = Some(PHONES + relay);
         world.put(owner, "film", &bytes(1, 2_000_000));
     }
+    world.run_for(5_000);
     world.only(&owners);
-    let held_bytes = service.held_bytes();
+    let held_bytes = crate::cells::held_bytes(&world);
     assert!(held_bytes >= TOTAL_BYTES / 2, "it holds only {held_bytes} bytes");
-    assert!(held_bytes <= TOTAL_BYTES, "{held_bytes} bytes are over its limit");
+    assert!(held_bytes <= limits * TOTAL_BYTES, "{held_bytes} bytes are over its limit");
 }

@@ -1,5 +1,8 @@
 //! Three relays that are twins. The cluster audits every frame that they send to a phone.
 
+mod phones;
+
+use itertools::Itertools;
 use kinfold_core::cluster::{Compared, Host, SITES, SiteHealth};
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::limits::Limits;
@@ -40,6 +43,30 @@ pub fn founded() -> World {
     world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
     world.only(&ROSTER);
     world
+}
+
+/// The facts of the identity that at least two of the twins have on their disks.
+pub fn stored(world: &World) -> Vec<FactId> {
+    let of = |twin: usize| {
+        let disk = world.peers[twin].disk.snapshot().to_disk();
+        disk.lose_unsynced();
+        let mailbox = StoreDepot::new(disk.store()).unwrap().open(Bin::Mailbox(world.journal));
+        tap::stored(mailbox.unwrap(), world.journal, 0).unwrap().0
+    };
+    TWINS.into_iter().flat_map(of).duplicates().collect()
+}
+
+/// The most that one of them holds.
+pub fn held_bytes(world: &World) -> u64 {
+    TWINS.into_iter().map(|twin| world.counters(twin).held_bytes).max().unwrap()
+}
+
+/// All three start again with empty disks, and find that out.
+pub fn wipe(world: &mut World) {
+    TWINS.into_iter().for_each(|twin| world.kill(twin));
+    TWINS.into_iter().for_each(|twin| world.peers[twin].disk.wipe());
+    TWINS.into_iter().for_each(|twin| world.restart(twin));
+    world.run_for(5_000);
 }
 
 /// Plants a bug: the relay in `site` starts again on its disk, and asks no twin for anything.

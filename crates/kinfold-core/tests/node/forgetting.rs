@@ -516,9 +516,9 @@ fn a_sleeper_catches_up_through_a_relay_that_has_no_room_to_start_again() {
 
 #[test]
 fn a_relay_whose_clock_is_ahead_of_its_service_takes_no_member_for_silent() {
-    let (mut world, store) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     world.only(&[]);
-    for relay in RELAY..RELAY + crate::service::RELAYS {
+    for relay in crate::cells::TWINS {
         world.peers[relay].config.limits.total_bytes_max = PHOTO_BYTES as u64 * 3 / 2;
         world.restart(relay);
     }
@@ -528,12 +528,12 @@ fn a_relay_whose_clock_is_ahead_of_its_service_takes_no_member_for_silent() {
     world.run();
     assert!(world.acked(OWNER, save));
     world.wake(&[2, OWNER]);
-    assert_eq!(crate::service::stored(&world, &store), world.fact_ids(OWNER));
+    assert_eq!(crate::cells::stored(&world), world.fact_ids(OWNER));
 }
 
 #[test]
 fn a_relay_whose_clock_is_ahead_of_its_service_forgets_no_mailbox() {
-    let (mut world, store) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     let save = world.put(OWNER, "note", b"milk");
     world.run();
     world.only(&[2]);
@@ -548,5 +548,5 @@ fn a_relay_whose_clock_is_ahead_of_its_service_forgets_no_mailbox() {
     world.found(SPARE[5], &[], &SPARE[..5], 0);
     world.only(&SPARE[..6]);
     world.run_for(60_000);
-    assert_eq!(crate::service::stored(&world, &store), [save.fact]);
+    assert_eq!(crate::cells::stored(&world), [save.fact]);
 }

@@ -4,16 +4,17 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use kinfold_core::*;
 
-use crate::service::{RELAYS, founded, stored};
+use crate::cells::{TWINS, founded, stored};
 use crate::world::*;
 
 const HOUR_S: u64 = 3600;
+const RELAYS: usize = TWINS.len();
 
 fn mailboxes(world: &World, relay: usize) -> &Mailboxes {
     world.peers[PHONES + relay].relay.as_ref().unwrap().mailboxes()
 }
 
-/// Restarts every relay, so that only the store can know when a wait began. Returns the hours of the waits
+/// Restarts every relay, so that only the disks can know when a wait began. Returns the hours of the waits
 /// that end from now on, and of those that are swept.
 fn time_saves(world: &mut World) -> [Receiver<u64>; 2] {
     let [ended, swept] = [channel(), channel()];
@@ -35,7 +36,7 @@ fn swept_hours(world: &mut World) -> u64 {
 
 #[test]
 fn a_wait_for_a_quorum_shows_while_it_lasts_and_is_counted_once_though_guardians_race() {
-    let (mut world, service) = founded(1);
+    let mut world = founded();
     world.only(&[]);
     let [ended, _] = time_saves(&mut world);
     for hours in [3, 30] {
@@ -50,15 +51,13 @@ fn a_wait_for_a_quorum_shows_while_it_lasts_and_is_counted_once_though_guardians
     assert_eq!((Vec::from_iter(ended.try_iter()), swept_hours(&mut world)), (vec![], 33));
 
     let [ended, _] = time_saves(&mut world);
-    service.take_trips();
     world.only(&ROSTER);
-    assert!(service.take_trips().lost_swaps > 0);
     assert_eq!((Vec::from_iter(ended.try_iter()), swept_hours(&mut world)), (vec![33, 30], 0));
 }
 
 #[test]
 fn a_relay_that_leaves_stores_what_it_has_read_and_then_sends_its_phones_away() {
-    let (mut world, service) = founded(1);
+    let mut world = founded();
     world.only(&[OWNER, SECOND]);
     let saves = [OWNER, SECOND].map(|phone| world.put(phone, "note", b"hello"));
     world.run_for(1);
@@ -70,7 +69,7 @@ fn a_relay_that_leaves_stores_what_it_has_read_and_then_sends_its_phones_away() 
     for _ in 0..1_000 {
         world.run_for(1);
         for (phone, save) in [OWNER, SECOND].into_iter().zip(saves) {
-            assert!(!has_left(&world, phone) || stored(&world, &service).contains(&save.fact));
+            assert!(!has_left(&world, phone) || stored(&world).contains(&save.fact));
         }
     }
     assert_eq!(world.counters(PHONES + RELAYS - 1).links, 2);

@@ -60,23 +60,22 @@ fn inquire(
     let mut inquiry =
         look_up.inquiry(Contact { key: world.peers[relay].key, address: None }, &key());
     let mut now = world.time(relay);
-    let (relay, mut next) = (world.peers[relay].relay.as_mut().unwrap(), Next::Listen);
-    relay.set_time(now);
+    let mut next = Next::Listen;
+    relay_node(world, relay).set_time(now);
     while next != Next::End {
-        relay.link_up(LINK, PeerKey(key().public()));
+        relay_node(world, relay).link_up(LINK, PeerKey(key().public()));
         inquiry.begin();
         next = Next::Listen;
         while next == Next::Listen {
             let frames = inquiry.take_frames();
             assert!(!frames.is_empty(), "each side waits for the other");
-            frames.iter().for_each(|frame| relay.handle_frame(LINK, frame).unwrap());
-            let mut outputs = relay.flush().unwrap();
-            // A service answers once its store has.
+            frames.iter().for_each(|it| relay_node(world, relay).handle_frame(LINK, it).unwrap());
+            let mut outputs = relay_node(world, relay).flush().unwrap();
+            // A relay of a cell answers after a round.
             for _ in 0..100 {
                 if outputs.is_empty() {
                     now.monotonic_ms += 1;
-                    relay.set_time(now);
-                    outputs = relay.flush().unwrap();
+                    outputs = flush_with_twins(world, relay, now);
                 }
             }
             for output in outputs {
@@ -86,7 +85,7 @@ fn inquire(
                 }
             }
         }
-        relay.link_down(LINK);
+        relay_node(world, relay).link_down(LINK);
     }
     inquiry
 }
@@ -111,6 +110,28 @@ fn commit(world: &mut World, operation: Operation) {
 
 fn remove_second(world: &mut World) {
     commit(world, Operation::RemoveDevice(world.peers[SECOND].key));
+}
+
+fn relay_node(world: &mut World, relay: usize) -> &mut RelayNode {
+    world.peers[relay].relay.as_mut().unwrap()
+}
+
+/// Carries what the relays of a cell have for each other, and returns what `relay` has for others.
+fn flush_with_twins(world: &mut World, relay: usize, now: Time) -> Vec<Output> {
+    let site = |world: &World, host: usize| Some(world.peers[host].membership.as_ref()?.site);
+    let twins =
+        Vec::from_iter((0..world.peers.len()).filter_map(|it| Some((site(world, it)?, it))));
+    for &(from, twin) in &twins {
+        relay_node(world, twin).set_time(now);
+        (twin != relay).then(|| relay_node(world, twin).flush().unwrap());
+        for output in relay_node(world, twin).take_twin_outputs() {
+            let TwinOutput::Send(to, lane, frame) = output else { panic!("{output:?}") };
+            let to = twins.iter().find(|it| it.0 == to).unwrap().1;
+            relay_node(world, to).handle_twin_frame(from, lane, &frame).unwrap();
+        }
+    }
+    relay_node(world, relay).set_time(now);
+    relay_node(world, relay).flush().unwrap()
 }
 
 #[test]
@@ -431,7 +452,7 @@ fn a_state_is_read_back_only_whole_and_for_its_own_identity() {
 
 #[test]
 fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
-    let (mut world, _) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     for has_spare in [false, true] {
         let look_up = begin(&mut world, None);
         let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
@@ -446,7 +467,7 @@ fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
 
 #[test]
 fn a_service_that_hands_out_a_signed_list_is_current_only_once_the_spares_are_named() {
-    let (mut world, _) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     for spares in [None, Some(&[][..])] {
         let look_up = begin(&mut world, None);
         let mut inquiry = inquire(&mut world, &look_up, RELAYS[0], |_| {});
@@ -457,7 +478,7 @@ fn a_service_that_hands_out_a_signed_list_is_current_only_once_the_spares_are_na
 
 #[test]
 fn a_spare_that_has_banned_the_journal_may_have_carried_a_commit() {
-    let (mut world, _) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     for (cause, is_current) in [(Cause::Denied, true), (Cause::Banned, false)] {
         let look_up = begin(&mut world, None);
         let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
@@ -709,7 +730,7 @@ fn no_mailbox_is_current_while_a_spare_is_silent() {
 
 #[test]
 fn a_service_is_not_current_while_another_mailbox_is_silent() {
-    let (mut world, _) = crate::service::founded(1);
+    let mut world = crate::cells::founded();
     let look_up = begin(&mut world, None);
     let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];

@@ -386,7 +386,7 @@ fn known_issue_a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_g
 #[test]
 fn a_service_pushes_the_owner_whenever_the_relay_that_took_a_request_dies() {
     for steps in 0..40 {
-        let (mut world, _) = crate::service::founded(1);
+        let mut world = crate::cells::founded();
         send_pushes(&mut world);
         world.recover(SPARE[0], &[2]);
         world.set_online(2, true);
@@ -401,7 +401,7 @@ fn a_service_pushes_the_owner_whenever_the_relay_that_took_a_request_dies() {
 
 #[test]
 fn a_restart_pushes_nobody_who_has_seen_the_request() {
-    for mut world in [World::new(1), crate::service::founded(1).0] {
+    for mut world in [World::new(1), crate::cells::founded()] {
         send_pushes(&mut world);
         world.recover(SPARE[0], &[2]);
         world.wake(&[2, OWNER]);

@@ -162,14 +162,14 @@ fn a_wait_stands_still_while_the_only_mailbox_is_down_or_out_of_reach() {
 #[test]
 fn a_wait_stands_still_while_all_relays_of_a_service_are_down() {
     for is_down in [false, true] {
-        let (mut world, _) = crate::service::unfounded(1);
+        let mut world = crate::cells::unfounded();
         world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
         world.only(&ALONE);
         world.only(&[]);
         world.recover(THIEFS, &YES);
         assert!(!has_won(&mut world, 0));
         world.only(&[]);
-        let down = (RELAY..RELAY + crate::service::RELAYS).filter(|_| is_down);
+        let down = crate::cells::TWINS.into_iter().filter(|_| is_down);
         down.clone().for_each(|relay| world.set_online(relay, false));
         pass_days(&mut world, 2, &[]);
         for relay in down {

@@ -4,7 +4,7 @@ use itertools::{Itertools, iproduct};
 use kinfold_core::*;
 
 use super::remove;
-use crate::service;
+use crate::cells;
 use crate::world::*;
 
 const STOLEN: usize = SECOND;
@@ -42,7 +42,7 @@ fn worlds() -> impl Iterator<Item = (&'static str, World)> {
         ("two relays", || World::new(2)),
         ("one is down", one_down),
         ("no relays", || World::new(0)),
-        ("a service", || service::founded(1).0),
+        ("a service", cells::founded),
     ];
     all.into_iter().map(|(name, make)| (name, make()))
 }

@@ -1,10 +1,10 @@
 //! A mailbox that has gone back is lost, on a folder and in a service, and a service has no downtime.
 
-use kinfold_core::cluster::{Backup, SITES, SiteHealth};
+use kinfold_core::cluster::{SITES, SiteHealth};
 
 use super::refills::*;
 use super::*;
-use crate::service::{founded, unfounded};
+use crate::cells::{TWINS, founded, unfounded, wipe};
 
 const LOST: [(Cause, Option<usize>); 1] = [(Cause::Refilling, Some(RELAY))];
 
@@ -16,6 +16,14 @@ impl World {
         let relay = RelayNode::open(host.disk.store(), host.config.limits.clone(), opened);
         host.relay = Some(relay.unwrap().into());
     }
+}
+
+/// Gives the cell's partitions a new generation, as `service init --lost` does.
+fn renew(world: &mut World) {
+    let goal = world.staffing(&[], [0].into()).map(kinfold_core::layout::Goal::Staff);
+    world.command(goal);
+    world.run_for(10_000);
+    assert_eq!(world.command_outcome(), Some(&Ok(())));
 }
 
 fn assert_a_quorum_mends_it(world: &mut World) {
@@ -82,7 +90,7 @@ fn with_a_resumed_relay() -> World {
 }
 
 #[test]
-fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
+fn so_it_does_if_the_relay_is_put_back_with_its_memory_and_its_clocks() {
     assert_eq!(sync(&mut with_a_resumed_relay(), SECOND), LOST);
 }
 
@@ -109,51 +117,37 @@ fn restarts_cost_a_phone_that_has_slept_through_them_no_refill() {
 }
 
 #[test]
-fn nor_do_failovers() {
-    let (mut world, service) = founded(1);
+fn nor_do_those_of_a_cells_relays() {
+    let mut world = founded();
     assert_eq!(sync(&mut world, SECOND), []);
     for byte in 0..100 {
         world.only(&[]);
-        service.replace_primary(0);
-        service.heal();
+        world.restart(TWINS[usize::from(byte) % SITES]);
+        world.run_for(5_000);
         world.put(OWNER, "note", &[byte]);
         assert_eq!(sync(&mut world, OWNER), []);
     }
     assert_eq!(sync(&mut world, SECOND), []);
 }
 
-#[test]
-fn a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its_clocks() {
-    let (mut world, service) = founded(1);
-    world.only(&[]);
-    let snapshot = service.back_up();
-    world.put(SECOND, "other", b"pending");
-    assert_eq!(sync(&mut world, SECOND), []);
-    world.only(&[]);
-    service.resume(&snapshot);
-    (RELAY..world.peers.len()).for_each(|relay| world.restart(relay));
-    for byte in 0..9 {
-        world.put(OWNER, "note", &[byte]);
-        assert_eq!(sync(&mut world, OWNER), []);
-    }
-    assert_eq!(sync(&mut world, SECOND), LOST, "it goes unnoticed");
-}
-
-/// The service goes back past `step`, and then counts as far again, so only what `phone` has seen can show it.
+/// The service goes back past `step`, and then takes other saves, so only what `phone` has seen can show it.
 fn assert_notices(phone: usize, step: impl Fn(&mut World)) {
-    for is_resumed in [false, true] {
-        let (mut world, service) = founded(1);
+    for is_put_back in [false, true] {
+        let mut world = founded();
         world.only(&[]);
-        let snapshot = service.back_up();
+        let disks = TWINS.map(|twin| (twin, world.peers[twin].disk.snapshot()));
         step(&mut world);
         world.only(&[]);
-        is_resumed.then(|| service.resume(&snapshot));
-        (RELAY..world.peers.len()).for_each(|relay| world.restart(relay));
+        for (twin, disk) in disks.iter().filter(|_| is_put_back) {
+            world.peers[*twin].disk.restore_blocks(disk);
+        }
+        TWINS.into_iter().for_each(|twin| world.restart(twin));
+        world.run_for(5_000);
         for byte in 0..40 {
             world.put(OWNER, "note", &[byte]);
             assert_eq!(sync(&mut world, OWNER), []);
         }
-        assert_eq!(sync(&mut world, phone), LOST[..usize::from(is_resumed)]);
+        assert_eq!(sync(&mut world, phone), LOST[..usize::from(is_put_back)]);
         world.wake(&[SECOND, 2, 3, 4]);
         world.only(&[]);
         assert_eq!(sync(&mut world, SECOND), [], "one refill is enough");
@@ -236,11 +230,12 @@ fn a_new_version_costs_no_write() {
 /// A stolen device that brings false stamps, or a bad relay, can do the same and no more.
 #[test]
 fn a_recovery_ends_though_its_mailbox_is_lost_anew_before_each_wake() {
-    let (mut world, service) = founded(1);
+    let mut world = founded();
     save_without_the_second_device(&mut world);
     let recovery = world.recover(SPARE[0], &[2, 3, 4]);
     for phone in [2, 3, 4, SPARE[0]].repeat(6) {
-        service.restore(&service.back_up());
+        world.only(&[]);
+        renew(&mut world);
         assert_ne!(sync(&mut world, phone), []);
     }
     assert!(world.done(SPARE[0], recovery));
@@ -248,72 +243,34 @@ fn a_recovery_ends_though_its_mailbox_is_lost_anew_before_each_wake() {
 }
 
 #[test]
-fn a_service_that_was_restored_or_wiped_is_no_evidence() {
-    for wipes in [false, true] {
-        let (mut world, service) = founded(1);
-        let backup = if wipes { Backup::default() } else { service.back_up() };
-        save_without_the_second_device(&mut world);
-        service.restore(&backup);
-        assert_a_quorum_mends_it(&mut world);
-    }
+fn a_service_that_was_wiped_is_no_evidence() {
+    let mut world = founded();
+    save_without_the_second_device(&mut world);
+    wipe(&mut world);
+    assert_a_quorum_mends_it(&mut world);
 }
 
 #[test]
-fn guardians_that_stay_online_mend_a_restore_that_has_changed_nothing() {
-    let (mut world, service) = founded(1);
+fn guardians_that_stay_online_mend_a_wipe() {
+    let mut world = founded();
     world.only(&GUARDIANS);
     world.run_for(60_000);
-    service.restore(&service.back_up());
+    wipe(&mut world);
     world.set_online(OWNER, true);
     world.run_for(60_000);
     assert_eq!(sync(&mut world, OWNER), []);
 }
 
 #[test]
-fn a_guardians_word_from_before_a_restore_does_not_count_after_it() {
-    for frames in 1..40 {
-        let (mut world, service) = founded(1);
-        let backup = service.back_up();
-        save_without_the_second_device(&mut world);
-        service.restore(&service.back_up());
-        world.set_online(2, true);
-        world.run_frames(frames);
-        world.hold_frames(2);
-        world.run_for(500);
-        service.restore(&backup);
-        let relay = RELAY + 2 % SITES;
-        for (link, frame) in world.take_frames() {
-            world.peers[relay].relay.as_mut().unwrap().handle_frame(link, &frame).unwrap();
-        }
-        world.stir(relay);
-        for guardian in [5, 6] {
-            world.set_online(guardian, true);
-        }
-        world.run();
-        assert_told_no_more_than_it_has(&mut world);
-    }
-}
-
-#[test]
-fn nor_is_it_on_a_relay_that_has_yet_to_hear_of_the_restore() {
-    let (mut world, service) = founded(1);
-    service.hide_generations();
-    world.wake(&ROSTER);
-    let backup = service.back_up();
-    save_without_the_second_device(&mut world);
-    service.restore(&backup);
-    assert_a_quorum_mends_it(&mut world);
-}
-
-#[test]
 fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
-    let (mut world, _) = founded(1);
+    let mut world = founded();
     world.set_online(RELAY + SECOND, false);
     save_without_the_second_device(&mut world);
     for relay in RELAY..world.peers.len() {
         world.restart(relay);
-        world.set_online(relay, relay == RELAY + SECOND);
+        world.set_online(relay, true);
     }
+    world.run_for(5_000);
     let now = world.time(RELAY + SECOND);
     world.peers[RELAY + SECOND].relay.as_ref().unwrap().mailboxes().expect_within(2_000, now);
     world.pass(3);
@@ -328,7 +285,7 @@ fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
 
 #[test]
 fn a_site_that_is_cut_off_sends_its_phones_to_one_that_has_the_save() {
-    let (mut world, _) = founded(1);
+    let mut world = founded();
     world.only(&[]);
     world.set_site(SECOND % SITES, SiteHealth::Cut);
     world.only(&[OWNER, 2, 3, 5]);
@@ -342,15 +299,14 @@ fn a_site_that_is_cut_off_sends_its_phones_to_one_that_has_the_save() {
 
 #[test]
 fn a_first_guardian_does_not_take_a_wiped_service_for_a_drafts() {
-    let (mut world, service) = unfounded(1);
+    let mut world = unfounded();
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
     assert_eq!(sync(&mut world, 5), [(Cause::Denied, Some(RELAY))]);
     world.wake(&[OWNER, 2, 3, 4]);
     world.only(&[]);
     world.pass(1);
-    world.restart(RELAY);
-    service.restore(&Backup::default());
+    wipe(&mut world);
     assert_eq!(sync(&mut world, 6), [(Cause::Denied, Some(RELAY))]);
 }
 

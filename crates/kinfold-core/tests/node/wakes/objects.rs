@@ -1,9 +1,7 @@
 //! A relay whose large values and old facts lie in a bucket, which fails.
 
-use std::sync::Arc;
-
-use kinfold_core::cluster::{MemoryBucket, Service};
-use kinfold_core::limits::{Limits, OBJECT_BYTES_MAX, UNASKED_WAIT_S};
+use kinfold_core::cluster::MemoryBucket;
+use kinfold_core::limits::{OBJECT_BYTES_MAX, UNASKED_WAIT_S};
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
 
@@ -352,7 +350,7 @@ fn a_level_member_that_stays_connected_refills_a_lost_object() {
 
 #[test]
 fn a_level_member_on_another_relay_of_a_service_refills_a_lost_object() {
-    let (mut world, _, bucket) = service_with_bucket();
+    let (mut world, bucket) = service_with_bucket();
     upload(&mut world, 0);
     assert_refilled_by_a_listener(&mut world, &bucket);
 }
@@ -446,115 +444,46 @@ fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
     }
 }
 
-/// A service that holds a photo, and two more relays of it, which have read that head and have a bucket.
-fn rivals() -> (World, MemoryBucket, [Arc<Mailboxes>; 2]) {
-    let ((mut world, service), bucket) = (crate::service::founded(1), MemoryBucket::default());
+/// A cell whose relays share a bucket, with every phone offline.
+fn service_with_bucket() -> (World, MemoryBucket) {
+    let (mut world, bucket) = (crate::cells::founded(), MemoryBucket::default());
     world.only(&[]);
-    upload(&mut world, 0);
-    let relays = [RELAY, RELAY + 1].map(|relay| {
-        let mailboxes = Mailboxes::on(service.connect(relay, 0), Limits::relay(), usize::MAX, 1);
-        mailboxes.use_bucket(Arc::new(bucket.clone()), Keep::Always);
-        mailboxes.note_listed(world.journal, &[], world.time(RELAY)).unwrap();
-        mailboxes
-    });
-    world.peers[RELAY + SECOND].bucket = Some(bucket.clone());
-    (world, bucket, relays)
-}
-
-#[test]
-fn a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_that() {
-    let (mut world, bucket, [slow, other]) = rivals();
-    let (id, now) = (world.journal, world.time(RELAY));
-    let overtake = move || other.run_haul_for(id, &|| now.after_sleep(60)).unwrap();
-    bucket.state().after_write = Some(Box::new(overtake));
-    slow.run_haul_for(id, &|| now).unwrap();
-    assert!(bucket.state().writes == 2 && bucket.uncondemned().len() == 1);
-    bucket.delete(id, &[1u64.to_be_bytes()]).unwrap();
-    world.restart(RELAY + SECOND);
-    assert_fetches_photos(&mut world, 1);
-}
-
-#[test]
-fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
-    let (world, bucket, [behind, other]) = rivals();
-    let (id, now) = (world.journal, world.time(RELAY));
-    other.run_haul_for(id, &|| now).unwrap();
-    behind.note_listed(id, &bucket.list(id).unwrap(), now).unwrap();
-    assert_eq!(behind.haul_count(), 1, "it takes the object for a stray");
-    for _ in 0..10 {
-        behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
-    }
-    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
-    assert!(bucket.state().warrants.is_empty());
-}
-
-#[test]
-fn nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_one() {
-    let (mut world, bucket, [slow, other]) = rivals();
-    let (id, now, shared) = (world.journal, world.time(RELAY), bucket.clone());
-    // A haul on the writer's own relay gives it the new head, or the swap alone would stop it.
-    let relays = [other, slow.clone(), slow.clone()];
-    let overtake = move || {
-        shared.state().hides_writes = true;
-        relays.iter().for_each(|it| it.run_haul_for(id, &|| now.after_sleep(60)).unwrap());
-        // Neither object has a note by now.
-        shared.delete(id, &shared.list(id).unwrap()).unwrap();
-    };
-    bucket.state().after_write = Some(Box::new(overtake));
-    slow.run_haul_for(id, &|| now).unwrap();
-    world.restart(RELAY + SECOND);
-    assert_fetches_photos(&mut world, 1);
-}
-
-#[test]
-fn nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write() {
-    let (mut world, bucket, [behind, other]) = rivals();
-    let (id, now) = (world.journal, world.time(RELAY));
-    behind.run_haul_for(id, &|| now).unwrap();
-    upload(&mut world, 1);
-    (0..2).for_each(|_| other.run_haul_for(id, &|| now).unwrap());
-    behind.note_listed(id, &bucket.list(id).unwrap(), now).unwrap();
-    assert_eq!(behind.haul_count(), 1, "it takes the object for a stray");
-    for _ in 0..10 {
-        behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
-    }
-    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 2);
-    assert!(bucket.state().warrants.is_empty());
-}
-
-/// A service whose relays share a bucket, with every phone offline.
-fn service_with_bucket() -> (World, Service, MemoryBucket) {
-    let ((mut world, service), bucket) = (crate::service::founded(1), MemoryBucket::default());
-    world.only(&[]);
-    for relay in RELAY..world.peers.len() {
-        world.peers[relay].bucket = Some(bucket.clone());
+    for (tag, relay) in (0..).zip(crate::cells::TWINS) {
+        world.peers[relay].bucket = Some(bucket.of_store(tag));
         world.restart(relay);
     }
-    (world, service, bucket)
+    world.run_for(5_000);
+    (world, bucket)
 }
 
 #[test]
 fn an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one() {
     for (bytes_per_s, skips) in [(50_000_000, true), (400_000, true), (100_000, false)] {
-        let (mut world, service, bucket) = service_with_bucket();
+        let (mut world, bucket) = service_with_bucket();
         world.weather.downlinks.insert(RELAY, (bytes_per_s, 0));
         world.put(OWNER, "photo-0", &bytes(0, PHOTO_BYTES));
         let (start_ms, mut held_bytes) = (world.now_ms(), 0);
         super::begin(&mut world, OWNER);
         while super::end(&mut world, OWNER, 10) != (true, vec![]) {
-            held_bytes = held_bytes.max(service.held_bytes());
+            held_bytes = held_bytes.max(crate::cells::held_bytes(&world));
             assert!(world.now_ms() - start_ms < PHOTO_BYTES as u64 * 1_050 / bytes_per_s + 700);
         }
         assert_eq!(held_bytes < 300_000, skips, "{bytes_per_s}");
         rest(&mut world);
-        assert!(bucket.state().writes <= 3 && service.held_bytes() < 50_000);
+        world.run_for(60_000);
+        // What has gone through the disks is hauled by each twin.
+        let (writes, held_bytes) = (bucket.state().writes, crate::cells::held_bytes(&world));
+        assert!(
+            writes <= if skips { 3 } else { 9 } && held_bytes < 50_000,
+            "{writes} {held_bytes}"
+        );
         assert_fetches_photos(&mut world, 1);
     }
 }
 
 #[test]
 fn a_write_that_hangs_holds_up_no_note_behind_it_and_its_chunks_go_through_the_store() {
-    let (mut world, _, bucket) = service_with_bucket();
+    let (mut world, bucket) = service_with_bucket();
     bucket.state().hangs_next_write = true;
     world.only(&[OWNER, 2, 3, 4]);
     let photo = world.put(OWNER, "photo-0", &bytes(0, PHOTO_BYTES));
@@ -573,7 +502,7 @@ fn a_write_that_hangs_holds_up_no_note_behind_it_and_its_chunks_go_through_the_s
 
 #[test]
 fn an_upload_that_does_not_fit_leaves_the_bucket_without_a_sweep() {
-    let (mut world, _, bucket) = service_with_bucket();
+    let (mut world, bucket) = service_with_bucket();
     world.peers[RELAY + SECOND].config.limits.total_bytes_max = 100_000;
     world.restart(RELAY + SECOND);
     world.put(SECOND, "photo-0", &bytes(0, PHOTO_BYTES));
@@ -586,7 +515,7 @@ fn an_upload_that_does_not_fit_leaves_the_bucket_without_a_sweep() {
 
 #[test]
 fn a_write_that_lands_after_an_outage_is_condemned_soon() {
-    let (mut world, _, bucket) = service_with_bucket();
+    let (mut world, bucket) = service_with_bucket();
     bucket.state().hangs_next_write = true;
     upload(&mut world, 0);
     let (named, late) = (bucket.state().objects.len(), (world.journal, 1u64.to_be_bytes()));
@@ -595,20 +524,6 @@ fn a_write_that_lands_after_an_outage_is_condemned_soon() {
     assert_eq!(bucket.uncondemned().len(), named);
     outwait_warrants(&mut world);
     assert!(bucket.state().deleted == [late.1] && bucket.state().objects.len() == named);
-}
-
-#[test]
-fn an_upload_whose_object_another_relay_has_collected_is_sent_again() {
-    let (mut world, service, bucket) = service_with_bucket();
-    let other = Mailboxes::on(service.connect(RELAY + 5, 0), Limits::relay(), usize::MAX, 1);
-    other.use_bucket(Arc::new(bucket.clone()), Keep::Always);
-    let (id, later) = (world.journal, world.time(RELAY).after_sleep(60));
-    bucket.state().after_write = Some(Box::new(move || other.run_haul_for(id, &|| later).unwrap()));
-    upload(&mut world, 0);
-    assert!(!bucket.state().warrants.is_empty());
-    outwait_warrants(&mut world);
-    assert!(!bucket.state().deleted.is_empty());
-    assert_fetches_photos(&mut world, 1);
 }
 
 #[test]

@@ -169,7 +169,7 @@ impl Family {
         }
         assert_eq!(phones[1].status(journal).await.unwrap().phase, Phase::Deleted);
         for folder in [folder_of(journal), format!("warrants/{journal}")] {
-            eventually("the objects to go", async || {
+            eventually(&format!("{folder} to be empty"), async || {
                 bucket.files(&folder).is_empty().then_some(())
             })
             .await;
