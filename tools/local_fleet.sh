@@ -6,7 +6,7 @@ set -eu
 scenario=$1 dir=$2 hosts=${3:-9} relays=${4:-3} port=${5:-7500} cells=${6:-}
 kinfold=${KINFOLD:-kinfold}
 last=$((hosts + relays - 1))
-[ -z "$cells" ] || last=$((last + 4 + 3 * cells))
+[ -z "$cells" ] || last=$((last + 1))
 
 mkdir -p "$dir"
 [ -e "$dir/addresses" ] ||

@@ -51,7 +51,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 
     println!("{script}; {} hosts, {} relays", options.hosts, options.relaying.relays);
     let (hosts, relaying) = (options.hosts, options.relaying);
-    let real = run::Options { dir, history, speed: 1.0, hosts, relaying };
+    let real = run::Options { dir, history, speed: 1.0, hosts, bucket: false, relaying };
     let lag = run::run(&script, &real)?;
     println!("hosts lagged by at most {lag:.3} s");
     print_processes(&real.history)?;

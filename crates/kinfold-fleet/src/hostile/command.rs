@@ -57,7 +57,7 @@ impl Args {
                 "to see it: kinfold fleet hostile --kind {}{}{} --seeds {seed} --trace",
                 self.trials.kind,
                 if self.trials.cells { " --cells" } else { "" },
-                if self.trials.service { " --service" } else { "" }
+                if self.trials.service { " --postgres" } else { "" }
             ),
         }
     }

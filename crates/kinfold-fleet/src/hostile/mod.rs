@@ -88,10 +88,10 @@ pub struct Trials {
     #[arg(long, value_enum, default_value_t)]
     pub kind: Kind,
     /// Make the relays one or two cells in three sites, and let those and the links between them fail too
-    #[arg(long, conflicts_with = "service")]
+    #[arg(long, alias = "service", conflicts_with = "service")]
     pub cells: bool,
     /// Make the relays one service on PostgreSQL, and let its store fail too
-    #[arg(long)]
+    #[arg(long = "postgres")]
     pub service: bool,
 }
 

@@ -24,6 +24,8 @@ pub struct Run {
     pub machines: usize,
     /// How many of them are relays.
     pub relays: usize,
+    /// How many cells they make, or 0 if they are separate.
+    pub cells: usize,
     /// What each machine before the hosts is, and its rows.
     pub servers: Vec<(Server, Vec<Row>)>,
     /// How many did not answer.
@@ -53,8 +55,6 @@ pub struct Tick([Row; Kind::COUNT]);
 pub enum Kind {
     Hosts,
     Relays,
-    Databases,
-    Etcd,
     Bucket,
 }
 
@@ -73,7 +73,7 @@ impl Run {
         ensure!(servers.len() < count && scenario.tick_s > 0, "the figures are damaged");
         let servers = servers.into_iter().map(|server| (server, Vec::new())).collect();
         let mut run =
-            Self { scenario, machines: count, relays, servers, absent, ..Self::default() };
+            Self { scenario, machines: count, relays, cells, servers, absent, ..Self::default() };
         for (folder, figures) in machines.into_values() {
             let same = (figures.machines, figures.scenario.seed) == (count, run.scenario.seed);
             ensure!(same, "{folder:?} belongs to another run");
@@ -147,9 +147,7 @@ impl Run {
         match self.servers.get(machine) {
             None => Kind::Hosts,
             Some((Server::Relay(_), _)) => Kind::Relays,
-            Some((Server::Copy { .. }, _)) => Kind::Databases,
-            Some((Server::Etcd(_), _)) => Kind::Etcd,
-            Some((Server::Bucket, _)) => Kind::Bucket,
+            Some(_) => Kind::Bucket,
         }
     }
 

@@ -77,9 +77,8 @@ fn overview(run: &Run) -> Section {
             run.relays, run.absent
         ),
     );
-    if run.servers.len() > run.relays {
-        let stores = run.servers[..run.servers.len() - run.relays].iter().map(|it| it.0);
-        section.line("their service", stores.format(", ").to_string());
+    if run.cells > 0 {
+        section.line("their service", format!("cells: {}, and an S3 server", run.cells));
     }
     for (hardware, &count) in &run.hardware {
         section.line("hardware", format!("{count} with {hardware}"));
@@ -170,7 +169,7 @@ fn phase(run: &Run, index: usize) -> Section {
     section.line("MB sent", each(Column::SentBytes, 1e6));
     section.line("busy answers", each(Column::Busy, 1.0));
     section.line("largest process, MiB", each(Column::ResidentKib, 1024.0));
-    if run.kinds().contains(&Kind::Databases) {
+    if run.kinds().contains(&Kind::Bucket) {
         for (server, rows) in &run.servers {
             let within = |row: &&Row| (start_s + 1..=end_s).contains(&row[Column::TimeS as usize]);
             section.line(server, server_usage(&rows.iter().filter(within).collect_vec(), seconds));

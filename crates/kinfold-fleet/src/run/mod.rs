@@ -60,6 +60,9 @@ pub struct Options {
     /// Processes that share the phones
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub hosts: u16,
+    /// With `--cells`, also run an S3 server for large values. That needs SeaweedFS
+    #[arg(long, requires = "cells")]
+    pub bucket: bool,
     /// The relays
     #[command(flatten)]
     pub relaying: Relaying,
@@ -80,7 +83,7 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     let mut history = Writer::create(&options.history)?;
     let service = script.has_pushes().then(PushService::start).transpose()?;
     let mail = service.as_ref().map(|service| service.settings(options.speed));
-    let mut servers = servers::start(&folder, options.relaying, script, mail)?;
+    let mut servers = servers::start(&folder, options, script, mail)?;
     let mailboxes = options.relaying.mailboxes.into();
     let config = Config { relays: servers.contacts()?, mailboxes, ..Config::default() };
     let mut hosts = Hosts::start(script, &folder, &config, options)?;

@@ -3,10 +3,11 @@
 use anyhow::ensure;
 use kinfold::{Contact, UrgentMail};
 
+use super::Options;
 use super::folder::Folder;
 use super::relays::Relays;
 use crate::history::Event;
-use crate::relaying::{Keeping, Relaying, SITES};
+use crate::relaying::{Keeping, SITES};
 use crate::script::{RelayState, Script, SiteState};
 use crate::sites::network::Network;
 use crate::sites::{Balancing, Plan, Server, Service, State, Store};
@@ -30,7 +31,7 @@ pub trait Servers {
 
 pub fn start(
     folder: &Folder,
-    relaying: Relaying,
+    &Options { relaying, bucket, .. }: &Options,
     script: &Script,
     mail: Option<UrgentMail>,
 ) -> anyhow::Result<Box<dyn Servers>> {
@@ -41,7 +42,9 @@ pub fn start(
             let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
             return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
         }
-        Keeping::Cells(cells) => Plan::of_twins(script.cells_max(cells).into(), relays),
+        Keeping::Cells(cells) => {
+            Plan { bucket, ..Plan::of_twins(script.cells_max(cells).into(), relays) }
+        }
         Keeping::Postgres(cells) => Plan::new(cells.into(), relays),
     };
     if let Some(mail) = mail {

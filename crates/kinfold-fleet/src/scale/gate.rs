@@ -32,8 +32,8 @@ pub enum Question {
     Present(u64),
     /// These hosts have come to this gate, or are lost. When does it open?
     Ready(u64, Range<usize>),
-    /// What are the service's passwords and certificates?
-    Secrets,
+    /// What does the folder of the relay with this index hold?
+    Files(usize),
 }
 
 /// The first machine's record of who is ready for what.

@@ -45,6 +45,7 @@ use records::Figures;
 use roll::Absent;
 use scenario::Scenario;
 
+use crate::relaying::SITES;
 use crate::sites::Server;
 
 /// The first machine keeps the gates on its port plus this.
@@ -72,14 +73,14 @@ pub struct Options {
     /// The folder for this machine's figures, which `fleet report` reads
     #[arg(long)]
     pub out: PathBuf,
-    /// How many of the addresses are relays. With 0, phones dial each other [default: a tenth]
+    /// How many of the addresses are relays. With 0, phones dial each other [default: a tenth, or 3 for each cell]
     #[arg(long)]
     pub relays: Option<usize>,
-    /// Make the relays one service with this many cells. The addresses before theirs are then
-    /// an S3 server, three etcds, and three copies of each cell
+    /// Make the relays one service with this many cells, each of three relays. The first address is then
+    /// an S3 server's
     #[arg(long, value_parser = value_parser!(u16).range(1..=64), requires = "key_file")]
     pub cells: Option<u16>,
-    /// A secret key, without which no machine can read the service's passwords. All need the same
+    /// A secret key, without which no machine can read the relays' keys. All need the same
     /// one. A missing file is made
     #[arg(long, value_name = "FILE", requires = "cells")]
     pub key_file: Option<PathBuf>,
@@ -127,13 +128,13 @@ async fn play(options: Options) -> anyhow::Result<()> {
     let (index, machines, phases) = (options.index, listed.len(), scenario.phases.len());
     ensure!(index < machines, "--index is {index}, but there are {machines} addresses");
     ensure!(options.skip_to <= Some(phases), "--skip-to must be at most {phases}, the last phase");
-    let relays = options.relays.unwrap_or((machines / 10).max(1));
+    let cells: usize = options.cells.unwrap_or(0).into();
+    let usual = if cells > 0 { SITES * cells } else { (machines / 10).max(1) };
+    let relays = options.relays.unwrap_or(usual);
     let storms = scenario.phases.iter().any(|it| matches!(it, scenario::Phase::Storm(_)));
     ensure!(relays > 0 || !storms, "a storm needs relays, where its backlog waits");
-    let cells = options.cells.unwrap_or(0).into();
-    ensure!(cells == 0 || relays > 0, "a service needs a relay");
-    let needs_cells =
-        "`cold`, `outage`, [relay] and [postgres] are for a service, and need --cells";
+    ensure!(relays >= SITES * cells, "{cells} cells need `--relays {}` or more", SITES * cells);
+    let needs_cells = "`cold`, `outage` and [relay] are for a service, and need --cells";
     ensure!(cells > 0 || !scenario.needs_service(), needs_cells);
     let servers = service::servers(cells, relays.min(machines)).len();
     layout::Layout::new(0, machines.saturating_sub(servers), scenario.band)?;

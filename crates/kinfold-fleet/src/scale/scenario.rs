@@ -51,8 +51,6 @@ pub struct Scenario {
     pub patience_s: u64,
     /// Added to the settings of each relay of a service.
     pub relay: toml::Table,
-    /// Added to those of each PostgreSQL.
-    pub postgres: toml::Table,
     /// What follows set-up.
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -85,7 +83,7 @@ pub enum Phase {
     },
     /// With every phone offline, check what guardians hold and what recoveries restored.
     Audit {},
-    /// The relays, databases and S3 server of a service start again with empty caches.
+    /// The relays and the S3 server of a service start again with empty caches.
     Cold {
         /// How long they are given.
         seconds: u64,
@@ -108,7 +106,7 @@ pub struct Load {
     pub outage: Option<Outage>,
 }
 
-/// Every server of a site is killed, and later starts again on its disk.
+/// Every relay of a site stops, and later runs again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Outage {
@@ -118,6 +116,22 @@ pub struct Outage {
     pub at_s: u64,
     /// For how long.
     pub seconds: u64,
+    /// How they stop.
+    #[serde(default)]
+    pub state: Loss,
+}
+
+/// What an [`Outage`] does to a relay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// It is killed, and keeps its disk.
+    #[default]
+    Down,
+    /// It stands still, and its connections stay open.
+    Frozen,
+    /// It is killed, and loses its disk.
+    Empty,
 }
 
 /// The settings of [`Phase::Backlog`].
@@ -164,7 +178,6 @@ impl Default for Scenario {
             lead_s: 10,
             patience_s: 45,
             relay: toml::Table::new(),
-            postgres: toml::Table::new(),
             phases: Vec::new(),
         }
     }
@@ -226,7 +239,7 @@ impl Scenario {
     /// Whether it has anything that only a service can do.
     pub fn needs_service(&self) -> bool {
         let strikes = |it: &Phase| matches!(it, Phase::Cold { .. }) || it.outage().is_some();
-        self.phases.iter().any(strikes) || !self.relay.is_empty() || !self.postgres.is_empty()
+        self.phases.iter().any(strikes) || !self.relay.is_empty()
     }
 
     /// The most time that a `drain` or `restore` may take.
@@ -264,7 +277,7 @@ impl Scenario {
         ensure!(load.speed > 0.0 && load.speed <= 1e5, "speed must be in (0, 100000]");
         let fits = load.window_s() > 0.0 && load.window_s() < load.period_s();
         ensure!(fits, "window_s must be above 0 and under {} s", load.period_s());
-        if let Some(Outage { site, at_s, seconds }) = load.outage {
+        if let Some(Outage { site, at_s, seconds, .. }) = load.outage {
             ensure!(site < SITES, "an outage's site must be 0, 1 or 2");
             ensure!(at_s.saturating_add(seconds) <= load.seconds, "an outage must end in its load");
         }

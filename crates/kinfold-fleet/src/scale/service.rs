@@ -10,20 +10,19 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use super::meter::Meter;
-use super::records::{self, Column, Row};
-use super::scenario::{Outage, Phase};
-use super::{Machine, clock, gate, relay_secret, secrets};
-use crate::relaying::SITES;
-use crate::sites::lone::{Lone, Shared};
-use crate::sites::{Layout, Server};
+use super::records::{Column, Row};
+use super::scenario::{Loss, Outage, Phase};
+use super::{Machine, address, bind, clock, gate, relay_secret, secrets};
+use crate::sites::lone::Lone;
+use crate::sites::{Layout, Plan, Server};
 
-/// It is there once the server has done its part in founding the service.
-const FOUNDED_FILE: &str = "founded";
 /// How long hosts wait for a new service.
 const START_MAX: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_secs(1);
-/// The share of a `cold` phase in which the databases write their pages out.
-const CHECKPOINT_SHARE: f64 = 0.25;
+/// How long a relay that has run before waits for new settings.
+const SETTINGS_WAIT: Duration = Duration::from_secs(5);
+/// The share of a `cold` phase after which a server that joins it is no longer started again.
+const COLD_SHARE: f64 = 0.25;
 /// The running totals that a relay's metrics give.
 const METRICS: [(&str, Column); 3] = [
     ("kinfold_tcp_sent_bytes_total ", Column::SentBytes),
@@ -34,10 +33,11 @@ const METRICS: [(&str, Column); 3] = [
 /// What each of the first machines is. With no cells they are all separate relays. The first of
 /// all keeps the gates, so in a service it is the one that is in no site.
 pub fn servers(cells: usize, relays: usize) -> Vec<Server> {
-    let copies = (0..cells).cartesian_product(0..SITES);
-    let stores = [Server::Bucket].into_iter().chain((0..SITES).map(Server::Etcd));
-    let stores = stores.chain(copies.map(|(cell, site)| Server::Copy { cell, site }));
-    stores.filter(|_| cells > 0).chain((0..relays).map(Server::Relay)).collect()
+    (cells > 0)
+        .then_some(Server::Bucket)
+        .into_iter()
+        .chain((0..relays).map(Server::Relay))
+        .collect()
 }
 
 /// Looks up each server's address.
@@ -53,9 +53,7 @@ pub fn layout(servers: &[Server], addresses: &[(String, u16)]) -> anyhow::Result
 pub(super) async fn await_relays(machine: &Machine) -> anyhow::Result<()> {
     let all = async {
         for address in machine.relays.iter().flat_map(|service| service.addresses()) {
-            while TcpStream::connect(address).await.is_err() {
-                sleep(POLL).await;
-            }
+            await_listener(address).await;
         }
     };
     timeout(START_MAX, all).await.context("the service has not started")
@@ -63,61 +61,77 @@ pub(super) async fn await_relays(machine: &Machine) -> anyhow::Result<()> {
 
 /// Runs this machine's server until the hosts have finished.
 pub(super) async fn run(machine: &Machine, layout: &Layout) -> anyhow::Result<()> {
-    let (server, scenario) = (machine.servers[machine.index], &machine.scenario);
+    let server = machine.servers[machine.index];
     let (allowed, listed) = (machine.listen.ip(), layout.host(server));
     ensure!(allowed.is_unspecified() || allowed == listed, "{server} needs --listen {listed}");
+    let (dir, key) = (machine.data.join("service"), secrets::key(machine)?);
+    if let Server::Relay(index) = server {
+        let first = address(&machine.addresses[0], 0);
+        let fetch = secrets::fetch(&first, index, &key);
+        let files = match Lone::has_files(&dir, index) {
+            true => timeout(SETTINGS_WAIT, fetch).await.unwrap_or(Ok(Vec::new()))?,
+            false => fetch.await?,
+        };
+        let lone = Lone::relay(&dir, layout, index, files)?;
+        block_in_place(|| lone.start())?;
+        return serve(machine, &lone).await;
+    }
+    let plan = plan(machine);
+    let service_key = hex::encode(relay_secret(&machine.scenario, 0).to_bytes());
+    let lone = Lone::bucket(&dir, layout, &plan, &service_key)?;
+    // Relays get their files only once the bucket is there.
+    block_in_place(|| lone.start())?;
+    let listener = bind(machine.listen).await?;
+    let note_starts = async {
+        for index in 0..plan.relays {
+            await_listener(layout.relay(index)).await;
+            lone.note_started(index)?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = serve(machine, &lone) => result,
+        Err(failure) = note_starts => Err(failure),
+        never = secrets::hand_out(listener, &key, |index| lone.files_for(index)) => match never {},
+    }
+}
+
+fn plan(machine: &Machine) -> Plan {
     // One machine stands for thousands of phones.
     let mut relay_settings = toml::toml! {
         admission = "open"
         address_connections_max = 1_000_000
     };
-    crate::generate::merge(&mut relay_settings, scenario.relay.clone());
-    let shared = Shared {
-        layout,
-        secrets: secrets::get(machine, layout).await?,
-        cells: machine.cells,
-        key: hex::encode(relay_secret(scenario, 0).to_bytes()),
-        relay_settings: &relay_settings,
-        postgres_settings: &scenario.postgres,
-    };
-    let lone = Lone::new(server, &machine.data.join("service"), shared)?;
-    let founded = machine.data.join(FOUNDED_FILE);
-    block_in_place(|| if founded.exists() { lone.run() } else { lone.found() })?;
-    records::store_bytes(&founded, &[])?;
+    crate::generate::merge(&mut relay_settings, machine.scenario.relay.clone());
+    let relays = machine.servers.len() - 1;
+    Plan { bucket: true, relay_settings, ..Plan::of_twins(machine.cells, relays) }
+}
+
+async fn await_listener(address: impl tokio::net::ToSocketAddrs + Copy) {
+    while TcpStream::connect(address).await.is_err() {
+        sleep(POLL).await;
+    }
+}
+
+async fn serve(machine: &Machine, lone: &Lone<'_>) -> anyhow::Result<()> {
+    let site = machine.servers[machine.index].site();
     let part = async |phase: &Phase, start_ms| match (phase, phase.outage()) {
-        (Phase::Cold { seconds }, _) if !matches!(server, Server::Etcd(_)) => {
-            let kill_ms = clock::after(start_ms, *seconds as f64 * CHECKPOINT_SHARE);
-            chill(machine, &lone, start_ms, kill_ms).await
-        }
-        (_, Some(outage)) if server.site() == Some(outage.site) => {
-            suffer(&lone, outage, start_ms).await
-        }
+        (Phase::Cold { seconds }, _) => chill(lone, start_ms, *seconds).await,
+        (_, Some(outage)) if site == Some(outage.site) => suffer(lone, outage, start_ms).await,
         _ => Ok(()),
     };
     tokio::select! {
         result = gate::follow(machine, part) => result,
-        failure = measure(machine, &lone) => failure,
+        failure = measure(machine, lone) => failure,
     }
 }
 
 /// Starts the server again with empty caches, unless the time for that is past.
-async fn chill(
-    machine: &Machine,
-    lone: &Lone<'_>,
-    start_ms: u64,
-    kill_ms: u64,
-) -> anyhow::Result<()> {
-    if clock::now_ms() > kill_ms {
+async fn chill(lone: &Lone<'_>, start_ms: u64, seconds: u64) -> anyhow::Result<()> {
+    if clock::now_ms() > clock::after(start_ms, seconds as f64 * COLD_SHARE) {
         return Ok(());
     }
     clock::sleep_until(start_ms).await;
-    // A standby's checkpoint reaches only as far as the primary's last one.
-    while clock::now_ms() < kill_ms {
-        if let Err(error) = block_in_place(|| lone.checkpoint()) {
-            machine.meter.trouble(&error);
-        }
-        sleep(POLL).await;
-    }
     block_in_place(|| lone.kill().and_then(|()| lone.uncache()).and_then(|()| lone.run()))
 }
 
@@ -128,7 +142,11 @@ async fn suffer(lone: &Lone<'_>, outage: Outage, start_ms: u64) -> anyhow::Resul
         return Ok(());
     }
     clock::sleep_until(down_ms).await;
-    block_in_place(|| lone.kill())?;
+    block_in_place(|| match outage.state {
+        Loss::Down => lone.kill(),
+        Loss::Frozen => lone.freeze(),
+        Loss::Empty => lone.empty(),
+    })?;
     clock::sleep_until(up_ms).await;
     block_in_place(|| lone.run())
 }

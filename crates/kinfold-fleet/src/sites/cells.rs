@@ -1,54 +1,87 @@
 //! A service of twins: `kinfold relay` alone, with the folders that `kinfold service init` makes.
 
 use std::fs;
+use std::path::Path;
 
 use itertools::Itertools;
-use kinfold::cells::{Description, LocalRelay, SETTINGS};
+use kinfold::cells::{Description, LocalRelay, SETTINGS, merge_settings};
 
+use super::folder::Folder;
 use super::recipe::Recipe;
-use super::{Server, Service, State, family};
+use super::{Layout, Plan, Secrets, Server, Service, State, family, seaweed};
 use crate::relaying::site_of;
 use crate::run::folder::remove;
 use crate::run::snapshot::LOG;
 
+/// It opens the bucket. As a key, it outlasts an emptied disk.
+const BUCKET_KEY: &str = "bucket.key";
+
+/// Describes a service in `folder`, and has `init` make a folder there for each relay.
+pub(super) fn lay_out(
+    folder: &Folder,
+    layout: &Layout,
+    secrets: &Secrets,
+    plan: &Plan,
+) -> anyhow::Result<()> {
+    let ports = |index| LocalRelay {
+        listen: layout.relay(index),
+        metrics: Some(layout.metrics(index)),
+        relays_listen: layout.twins(index).inner,
+        address: layout.twins(index).outer,
+    };
+    let mut description = Description::local(plan.cells, (0..plan.relays).map(ports));
+    let (name, secret) = (seaweed::NAME, &secrets.bucket_secret);
+    if plan.bucket {
+        let url = format!("http://{}/{name}", layout.bucket_gate().outer);
+        description.settings =
+            toml::toml! { bucket = { url = url, credentials_file = BUCKET_KEY } };
+    }
+    merge_settings(&mut description.settings, plan.relay_settings.clone());
+    description.init(folder.path())?;
+    for index in (0..plan.relays).filter(|_| plan.bucket) {
+        let text = format!("AWS_ACCESS_KEY_ID={name}\nAWS_SECRET_ACCESS_KEY={secret}\n");
+        fs::write(folder.of(Server::Relay(index)).join(BUCKET_KEY), text)?;
+    }
+    Ok(description.save(&folder.description())?)
+}
+
+/// Leaves a relay that is not running only its keys, its settings and its layout.
+pub(super) fn empty(folder: &Path) -> anyhow::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let is_given = path.extension().is_some_and(|it| it == "key" || it == "toml");
+        if path.is_dir() {
+            remove(&path)?;
+        } else if !is_given && !path.ends_with(LOG) {
+            fs::remove_file(&path)?;
+        }
+    }
+    Ok(())
+}
+
 impl Service {
     /// Lays the relays out, starts them, and waits until all are healthy.
-    pub(super) fn start_twins(&self, cells: usize, relays: usize) -> anyhow::Result<()> {
+    pub(super) fn start_twins(&self, plan: &Plan) -> anyhow::Result<()> {
         let layout = &self.layout;
-        let ports = |index| LocalRelay {
-            listen: layout.relay(index),
-            metrics: Some(layout.metrics(index)),
-            relays_listen: layout.twins(index).inner,
-            address: layout.twins(index).outer,
-        };
-        let mut description = Description::local(cells, (0..relays).map(ports));
-        description.settings = self.relay_settings.clone();
-        description.init(self.folder.path())?;
-        description.save(&self.description_file())?;
-        for index in 0..relays {
+        lay_out(&self.folder, layout, &self.secrets, plan)?;
+        if plan.bucket {
+            let recipe = seaweed::recipe(layout, &self.secrets);
+            self.add(Server::Bucket, recipe, &[layout.bucket_gate()])?;
+            self.set(&[Server::Bucket], State::Up)?;
+            self.until(&[Server::Bucket], || seaweed::prepare(layout))?;
+        }
+        for index in 0..plan.relays {
             let (relay, door) = (Server::Relay(index), layout.door(site_of(index)));
             self.add(relay, Recipe::of_relay(&self.kinfold, Vec::new()), &[layout.twins(index)])?;
             self.network.lead(door, relay, layout.relay(index));
         }
-        self.set(&self.servers(|_| true), State::Up)?;
-        (0..relays).try_for_each(|index| self.await_relay(index))
+        self.set_relays(plan.relays)
     }
 
     /// Kills relays, and leaves each only its keys, its settings and its layout.
     pub fn empty(&self, relays: &[Server]) -> anyhow::Result<()> {
         self.set(relays, State::Down)?;
-        for relay in relays {
-            for entry in fs::read_dir(self.folder(*relay))? {
-                let path = entry?.path();
-                let is_given = path.extension().is_some_and(|it| it == "key" || it == "toml");
-                if path.is_dir() {
-                    remove(&path)?;
-                } else if !is_given && !path.ends_with(LOG) {
-                    fs::remove_file(&path)?;
-                }
-            }
-        }
-        Ok(())
+        relays.iter().try_for_each(|relay| empty(&self.folder(*relay)))
     }
 
     /// Copies the disks of a site's relays, which stand still meanwhile.

@@ -33,6 +33,12 @@ pub struct Serve {
     /// Its relays. With 0, only the databases and the S3 server run
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(..=256))]
     relays: u16,
+    /// Keep the cells on the disks of three relays each, and not in PostgreSQL
+    #[arg(long)]
+    twins: bool,
+    /// With `--twins`, also run an S3 server for large values. That needs SeaweedFS
+    #[arg(long, requires = "twins")]
+    bucket: bool,
     /// Also stop when standard input ends, and so when a parent that holds it dies
     #[arg(long)]
     until_stdin_ends: bool,
@@ -66,7 +72,13 @@ enum Fate {
 impl Serve {
     /// Prints the service's contact once it is ready.
     pub fn run(self) -> anyhow::Result<()> {
-        let plan = Plan::new(self.cells.into(), self.relays.into());
+        let (cells, relays) = (self.cells.into(), usize::from(self.relays));
+        let plan = match self.twins {
+            true => {
+                Plan { bucket: self.bucket, ..Plan::of_twins(cells, relays.max(SITES * cells)) }
+            }
+            false => Plan::new(cells, relays),
+        };
         let service = Service::start(&env::current_exe()?, &self.dir, plan)?;
         // Until here a signal ends this process at once, and the wardens clean up after it.
         let stopped = Arc::new(AtomicBool::new(false));

@@ -44,11 +44,13 @@ impl Folder {
         path.exists().then(read).transpose().with_context(|| format!("cannot read {path:?}"))
     }
 
-    pub fn remember(&self, memory: &Memory) -> anyhow::Result<()> {
+    pub fn remember(&self, layout: Layout, secrets: Secrets) -> anyhow::Result<Memory> {
+        let memory = Memory { layout, secrets };
         fs::write(self.authority(), &memory.secrets.authority)?;
         let file = tempfile::NamedTempFile::new_in(&self.path)?;
-        serde_json::to_writer_pretty(&file, memory)?;
-        Ok(file.persist(self.path.join(MEMORY))?.sync_all()?)
+        serde_json::to_writer_pretty(&file, &memory)?;
+        file.persist(self.path.join(MEMORY))?.sync_all()?;
+        Ok(memory)
     }
 
     pub fn path(&self) -> &Path {
@@ -61,6 +63,10 @@ impl Folder {
 
     pub fn authority(&self) -> PathBuf {
         self.path.join("ca.pem")
+    }
+
+    pub fn description(&self) -> PathBuf {
+        self.path.join("service.toml")
     }
 
     pub fn key_file(&self) -> PathBuf {

@@ -33,10 +33,8 @@ impl Service {
     /// Starts a service in `dir`, or the one that is there again, and waits until all of it is ready.
     /// `kinfold` is the program.
     pub fn start(kinfold: &Path, dir: &Path, plan: Plan) -> anyhow::Result<Self> {
-        match plan.store {
-            Store::Twins => ensure!(!plan.bucket, "twins on one machine cannot have a bucket"),
-            Store::Postgres => programs::check(plan.bucket)?,
-        }
+        (plan.store == Store::Postgres).then(programs::check).transpose()?;
+        plan.bucket.then(programs::check_bucket).transpose()?;
         crate::run::raise_file_limit()?;
         let (folder, network) = (Folder::claim(dir)?, Network::new()?);
         let Memory { layout, secrets } = settle(&folder, &network)?;
@@ -45,13 +43,13 @@ impl Service {
             store: plan.store,
             layout: layout.clone(),
             secrets,
-            relay_settings: plan.relay_settings,
+            relay_settings: plan.relay_settings.clone(),
             slots: Mutex::default(),
             network,
             folder,
         };
         if plan.store == Store::Twins {
-            return service.start_twins(plan.cells, plan.relays).map(|()| service);
+            return service.start_twins(&plan).map(|()| service);
         }
         for site in 0..SITES {
             let recipe = etcd::recipe(&layout, &service.secrets, site, false);
@@ -104,6 +102,9 @@ impl Service {
 
     /// Writes a relay's settings, and returns their path. It does not start the relay.
     pub fn relay_settings(&self, index: usize) -> anyhow::Result<PathBuf> {
+        if self.store == Store::Twins {
+            return Ok(self.folder(Server::Relay(index)).join(relay::SETTINGS));
+        }
         for new in self.relays()..=index {
             let door = self.layout.door(crate::relaying::site_of(new));
             self.add(Server::Relay(new), Recipe::default(), &[])?;
@@ -133,7 +134,10 @@ impl Service {
 
     /// Runs `kinfold service WORDS` with the first relay's settings, and returns what it printed.
     pub fn operate(&self, words: &[&str]) -> anyhow::Result<String> {
-        relay::operate(&self.kinfold, &self.relay_settings(0)?, words)
+        match self.store {
+            Store::Twins => relay::operate(&self.kinfold, &self.description_file(), words),
+            Store::Postgres => relay::operate(&self.kinfold, &self.relay_settings(0)?, words),
+        }
     }
 
     /// Kills a site, and starts it again with empty disks. It then refills from the others. On PostgreSQL
@@ -199,7 +203,7 @@ impl Service {
     }
 
     /// Tries `step` until it works, unless one of the `servers` that it needs keeps dying.
-    fn until(
+    pub(super) fn until(
         &self,
         servers: &[Server],
         step: impl Fn() -> anyhow::Result<()>,
@@ -249,6 +253,6 @@ fn settle(folder: &Folder, network: &Network) -> anyhow::Result<Memory> {
     let mut layouts = Layout::NUMBERS.cycle().skip(skipped).take(count).map(Layout::on_loopback);
     let layout =
         layouts.find(|it| open(it).is_ok()).context("port 7500 is not free on loopback")?;
-    let memory = Memory { secrets: Secrets::new(&layout)?, layout };
-    folder.remember(&memory).map(|()| memory)
+    let secrets = Secrets::new(&layout)?;
+    folder.remember(layout, secrets)
 }

@@ -86,8 +86,8 @@ impl Layout {
         Self { sites: [1, 2, 3].map(host).into(), listed: BTreeMap::new(), bucket }
     }
 
-    /// For servers that reach each other with no gates, and have no doors. Each uses its port and
-    /// the next. The S3 server leaves those two free, and uses the eight after them.
+    /// For servers that reach each other with no gates, and have no doors. A relay uses its port and
+    /// the next two. The S3 server leaves two free, and uses the eight after them.
     pub(crate) fn listed(listed: BTreeMap<Server, SocketAddr>) -> anyhow::Result<Self> {
         let first = listed.get(&Server::Bucket).filter(|it| it.port() < u16::MAX - 10);
         let first = first.context("the S3 server needs an address with ten ports")?;
@@ -107,6 +107,13 @@ impl Layout {
     /// Where phones reach a site's relays.
     pub fn door(&self, site: usize) -> SocketAddr {
         (self.sites[site], 7500).into()
+    }
+
+    /// Where twins reach the S3 server.
+    pub fn bucket_gate(&self) -> Port {
+        let outer =
+            if self.listed.is_empty() { (self.bucket.ip(), 7500).into() } else { self.bucket };
+        Port { inner: self.bucket, outer }
     }
 
     /// Where a site's Patronis reach its etcd.

@@ -33,7 +33,7 @@ impl Balancing {
 impl Service {
     /// The file for `kinfold service --config`.
     pub fn description_file(&self) -> PathBuf {
-        self.folder.path().join("service.toml")
+        self.folder.description()
     }
 
     /// Begins to give the first `count` cells equal shares of the partitions, and any others none.

@@ -2,108 +2,111 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
+use itertools::Itertools;
+use kinfold::cells::{NEW_CELL, SETTINGS};
 use rustix::fs::{Advice, fadvise};
 use walkdir::{DirEntry, WalkDir};
 
 use super::folder::Folder;
 use super::launch::await_step;
 use super::recipe::Recipe;
-use super::relay::{self, Routes};
 use super::warden::{Order, Warden};
-use super::{Layout, Secrets, Server, ask_relay, etcd, postgres, programs, seaweed};
-use crate::relaying::SITES;
+use super::{Layout, Plan, Secrets, Server, ask_relay, cells, programs, seaweed};
 use crate::run::usage::Usage;
 
-/// What all servers of such a service must agree on.
-pub struct Shared<'a> {
-    pub layout: &'a Layout,
-    pub secrets: Secrets,
-    pub cells: usize,
-    /// The service's key, as in a key file.
-    pub key: String,
-    /// Added to each relay's settings.
-    pub relay_settings: &'a toml::Table,
-    /// Added to each PostgreSQL's.
-    pub postgres_settings: &'a toml::Table,
-}
+/// The name and text of each file in the folder that `kinfold service init` makes for a relay.
+pub type Files = Vec<(String, String)>;
 
 /// It ends when this is dropped, or when this process dies. Every call may block.
 pub struct Lone<'a> {
     server: Server,
-    shared: Shared<'a>,
+    layout: &'a Layout,
     recipe: Recipe,
     warden: parking_lot::Mutex<Warden>,
+    is_frozen: AtomicBool,
     folder: Folder,
 }
 
 impl<'a> Lone<'a> {
-    /// Writes the server's settings in `dir`. It does not run yet.
-    pub fn new(server: Server, dir: &Path, shared: Shared<'a>) -> anyhow::Result<Self> {
-        programs::check(server == Server::Bucket)?;
-        let (kinfold, folder) = (&std::env::current_exe()?, Folder::claim(dir)?);
-        let (layout, secrets, own) = (shared.layout, &shared.secrets, folder.of(server));
-        fs::write(folder.authority(), &secrets.authority)?;
-        let recipe = match server {
-            Server::Bucket => seaweed::recipe(layout, secrets),
-            Server::Etcd(site) => etcd::recipe(layout, secrets, site, false),
-            Server::Copy { cell, site } => {
-                postgres::recipe(layout, secrets, (cell, site), &own, shared.postgres_settings)
-            }
-            Server::Relay(index) => {
-                let (key_file, extra) = (&folder.key_file(), shared.relay_settings);
-                fs::write(key_file, &shared.key)?;
-                let copies = |cell| std::array::from_fn(|site| layout.postgres(cell, site).outer);
-                let cells = (0..shared.cells).map(copies).collect();
-                let common = relay::Common { kinfold, key_file, layout, secrets, extra };
-                relay::recipe(&common, index, &Routes { cells, bucket: Some(layout.bucket) })?
-            }
+    /// The S3 server, which does not run yet. Its machine is the operator's, so `dir` also gets the description of
+    /// the service with this `key`, and the relays' folders.
+    pub fn bucket(dir: &Path, layout: &'a Layout, plan: &Plan, key: &str) -> anyhow::Result<Self> {
+        programs::check_bucket()?;
+        let folder = Folder::claim(dir)?;
+        let secrets = match folder.recall()? {
+            Some(memory) => memory.secrets,
+            None => folder.remember(layout.clone(), Secrets::new(layout)?)?.secrets,
         };
-        recipe.write(&own)?;
-        Ok(Self { server, shared, recipe, warden: Warden::spawn(kinfold)?.into(), folder })
+        fs::write(folder.key_file(), key)?;
+        cells::lay_out(&folder, layout, &secrets, plan)?;
+        Self::new(Server::Bucket, layout, seaweed::recipe(layout, &secrets), folder)
     }
 
-    /// Starts it in a service that is new. The first relay makes the tables, and the others wait.
-    pub fn found(&self) -> anyhow::Result<()> {
-        let Shared { layout, secrets, cells, .. } = &self.shared;
-        match self.server {
-            Server::Bucket => {
-                self.run()?;
-                self.until(|| seaweed::prepare(layout))?;
-            }
-            Server::Relay(0) => {
-                for cell in 0..*cells {
-                    let ask = |sql: &str| self.query(cell, cell % SITES, sql);
-                    self.until(|| postgres::check_standbys(layout, cell, ask))?;
-                    ask(&postgres::admit_relays(secrets))?;
-                }
-                let settings = self.folder.of(self.server).join(relay::SETTINGS);
-                relay::operate(&std::env::current_exe()?, &settings, &["init"])?;
-            }
-            Server::Relay(_) => self.until(|| ask_relay(layout, 0, "health").map(drop))?,
-            Server::Copy { cell, site } => {
-                self.run()?;
-                self.until(|| self.query(cell, site, "SELECT").map(drop))?;
-            }
-            Server::Etcd(_) => {}
-        }
-        self.run()
+    /// A relay, which does not run yet. It keeps any files of an earlier start that `files` lacks.
+    pub fn relay(
+        dir: &Path,
+        layout: &'a Layout,
+        index: usize,
+        files: Files,
+    ) -> anyhow::Result<Self> {
+        let recipe = Recipe { files, ..Recipe::of_relay(&std::env::current_exe()?, Vec::new()) };
+        Self::new(Server::Relay(index), layout, recipe, Folder::claim(dir)?)
     }
 
-    /// Starts it, unless it runs.
+    /// Whether the relay with this index has been given its files in `dir`.
+    pub fn has_files(dir: &Path, index: usize) -> bool {
+        dir.join(Server::Relay(index).to_string()).join(SETTINGS).exists()
+    }
+
+    /// On the operator's machine: what the relay with this index needs.
+    pub fn files_for(&self, index: usize) -> anyhow::Result<Files> {
+        let read = |entry: std::io::Result<fs::DirEntry>| {
+            let entry = entry?;
+            Ok((entry.file_name().display().to_string(), fs::read_to_string(entry.path())?))
+        };
+        let files: Files = fs::read_dir(self.folder.of(Server::Relay(index)))?
+            .map(read)
+            .collect::<anyhow::Result<_>>()?;
+        // The settings come last, and so show that a folder is whole.
+        Ok(files.into_iter().sorted_by_key(|(name, _)| name == SETTINGS).collect())
+    }
+
+    /// There too, once that relay has started: a machine that takes its place must be filled by its twins.
+    pub fn note_started(&self, index: usize) -> anyhow::Result<()> {
+        let path = self.folder.of(Server::Relay(index)).join(NEW_CELL);
+        Ok(path.exists().then(|| fs::remove_file(path)).transpose().map(drop)?)
+    }
+
+    /// Starts it, and waits until an S3 server has its bucket.
+    pub fn start(&self) -> anyhow::Result<()> {
+        self.run()?;
+        let exits = || Ok((self.warden.lock().ask(&Order::Report)?.exits, self.server));
+        let step = || match self.server {
+            Server::Relay(index) => ask_relay(self.layout, index, "metrics").map(drop),
+            _ => seaweed::prepare(self.layout),
+        };
+        await_step(&self.folder, step, exits)
+    }
+
+    /// Lets it run, whether it is dead or frozen.
     pub fn run(&self) -> anyhow::Result<()> {
-        let order = Order::Run(self.recipe.clone(), self.folder.of(self.server));
-        self.warden.lock().ask(&order).map(drop)
+        self.tell(&Order::Run(self.recipe.clone(), self.folder.of(self.server)))
     }
 
     pub fn kill(&self) -> anyhow::Result<()> {
-        self.warden.lock().ask(&Order::Kill).map(drop)
+        self.tell(&Order::Kill)
     }
 
-    /// Has a copy write its pages out, so that it reads few at its next start.
-    pub fn checkpoint(&self) -> anyhow::Result<()> {
-        let Server::Copy { cell, site } = self.server else { return Ok(()) };
-        self.query(cell, site, "CHECKPOINT").map(drop)
+    pub fn freeze(&self) -> anyhow::Result<()> {
+        self.tell(&Order::Freeze)
+    }
+
+    /// Kills a relay, and leaves it only what it was given.
+    pub fn empty(&self) -> anyhow::Result<()> {
+        self.kill().and_then(|()| cells::empty(&self.folder.of(self.server)))
     }
 
     /// Drops its files from the kernel's cache.
@@ -128,22 +131,28 @@ impl<'a> Lone<'a> {
     /// The metrics of a relay that answers.
     pub fn metrics(&self) -> Option<String> {
         let Server::Relay(index) = self.server else { return None };
-        ask_relay(self.shared.layout, index, "metrics").ok()
+        (!self.is_frozen.load(Relaxed)).then(|| ask_relay(self.layout, index, "metrics").ok())?
+    }
+
+    fn new(
+        server: Server,
+        layout: &'a Layout,
+        recipe: Recipe,
+        folder: Folder,
+    ) -> anyhow::Result<Self> {
+        recipe.write(&folder.of(server))?;
+        let warden = Warden::spawn(&std::env::current_exe()?)?.into();
+        Ok(Self { server, layout, recipe, warden, is_frozen: false.into(), folder })
+    }
+
+    fn tell(&self, order: &Order) -> anyhow::Result<()> {
+        self.is_frozen.store(matches!(order, Order::Freeze), Relaxed);
+        self.warden.lock().ask(order).map(drop)
     }
 
     /// Files come and go while it runs.
     fn files(&self) -> impl Iterator<Item = DirEntry> {
         let entries = WalkDir::new(self.folder.of(self.server)).into_iter().flatten();
         entries.filter(|entry| entry.file_type().is_file())
-    }
-
-    fn query(&self, cell: usize, site: usize, sql: &str) -> anyhow::Result<String> {
-        let (address, secrets) = (self.shared.layout.postgres(cell, site), &self.shared.secrets);
-        postgres::query(address.outer, secrets, &self.folder.authority(), postgres::ADMIN, sql)
-    }
-
-    fn until(&self, step: impl Fn() -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let exits = || Ok((self.warden.lock().ask(&Order::Report)?.exits, self.server));
-        await_step(&self.folder, step, exits)
     }
 }

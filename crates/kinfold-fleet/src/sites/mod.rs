@@ -45,7 +45,6 @@ pub use self::layout::{Layout, Port, Server};
 pub use self::layouts::Balancing;
 use self::network::Network;
 pub use self::network::PhoneTraffic;
-pub use self::programs::check as check_programs;
 use self::recipe::Recipe;
 use self::relay::Routes;
 pub(crate) use self::secrets::Secrets;

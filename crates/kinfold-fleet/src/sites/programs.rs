@@ -13,18 +13,27 @@ A service needs PostgreSQL, Patroni, etcd and SeaweedFS. To install them in DIR,
     DIR/bin/python -m pip install 'patroni[etcd3]'
 Then add DIR/bin to PATH. To get micromamba, see https://mamba.readthedocs.io";
 
+const INSTALL_BUCKET: &str = "\
+The S3 server is SeaweedFS. To install it in DIR, without root:
+    micromamba create -y -p DIR -c conda-forge seaweedfs
+Then add DIR/bin to PATH. To get micromamba, see https://mamba.readthedocs.io";
+
 /// All that a server learns of this process's environment. A proxy, or a setting of PostgreSQL, etcd
 /// or AWS, could send it to another machine.
 const INHERITED: [&str; 3] = ["PATH", "KINFOLD_LOG", "RUST_BACKTRACE"];
 
 /// Fails, and says how to install them, if any program is not on `PATH`.
-pub fn check(with_bucket: bool) -> anyhow::Result<()> {
+pub fn check() -> anyhow::Result<()> {
     ensure!(cfg!(target_os = "linux"), "a service on one machine needs Linux");
     let needed = ["postgres", "initdb", "psql", "patroni", "etcd", "etcdctl"];
-    let needed = needed.into_iter().chain(with_bucket.then_some("weed"));
-    let missing =
-        needed.filter(|name| !path().any(|folder| folder.join(name).is_file())).join(", ");
+    let missing = needed.into_iter().filter(|name| !is_on_path(name)).join(", ");
     ensure!(missing.is_empty(), "not found on PATH: {missing}\n{INSTALL}");
+    Ok(())
+}
+
+/// The same for the S3 server.
+pub fn check_bucket() -> anyhow::Result<()> {
+    ensure!(is_on_path("weed"), "not found on PATH: weed\n{INSTALL_BUCKET}");
     Ok(())
 }
 
@@ -44,6 +53,10 @@ pub fn output(command: &mut Command) -> anyhow::Result<String> {
     let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
     ensure!(output.status.success(), "{program} failed: {}", text(&output.stderr));
     Ok(text(&output.stdout))
+}
+
+fn is_on_path(name: &str) -> bool {
+    path().any(|folder| folder.join(name).is_file())
 }
 
 /// The folders of `PATH`, by names that hold in a server's own folder too.

@@ -12,6 +12,8 @@ use super::{Layout, http};
 pub const NAME: &str = "kinfold";
 /// Its parts, in the order of their ports. Each has one for HTTP and then one for gRPC.
 const PARTS: [&str; 4] = ["s3", "filer", "master", "volume"];
+/// Too many to be kept beside the file's name.
+const PROBE_BYTES: usize = 4096;
 
 pub fn recipe(layout: &Layout, secrets: &Secrets) -> Recipe {
     let ip = layout.bucket.ip();
@@ -39,8 +41,10 @@ pub fn prepare(layout: &Layout) -> anyhow::Result<()> {
     let filer = SocketAddr::new(layout.bucket.ip(), layout.bucket.port() + 2);
     let bucket = format!("http://{filer}/buckets/{NAME}/");
     http().get(&bucket).call().or_else(|_| http().post(&bucket).send_empty())?;
-    let master = SocketAddr::new(filer.ip(), filer.port() + 2);
-    http().get(format!("http://{master}/dir/assign?collection={NAME}")).call()?;
+    // Its first write waits for new volumes, which can take longer than a relay does.
+    let probe = format!("{bucket}probe");
+    http().put(&probe).send(&[0; PROBE_BYTES])?;
+    http().delete(&probe).call()?;
     http().get(format!("http://{}/healthz", layout.bucket)).call()?;
     Ok(())
 }

@@ -33,11 +33,12 @@ use crate::{Error, Result, files};
 const SERVICE_KEY: &str = "service.key";
 const LAYOUT_KEY: &str = "layout.key";
 const OWN_KEY: &str = "own.key";
-const NEW_CELL: &str = "new-cell";
 const LAYOUT: &str = "layout.toml";
 const UNFINISHED: &str = "unfinished-change";
 /// A relay's settings, in the folder that [`Description::init`] makes for it.
 pub const SETTINGS: &str = "relay.toml";
+/// The file there that says that the relay's cell has never held anything.
+pub const NEW_CELL: &str = "new-cell";
 
 /// Reads a layout, which must be one of the service whose key is `service`.
 fn load_layout(path: &Path, service: PeerKey) -> Result<Layout> {
