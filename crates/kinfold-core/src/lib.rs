@@ -59,16 +59,16 @@ pub use node::fuzzing;
 pub use node::liar;
 pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
-pub use relay::backups as backup;
 pub use relay::{
     Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
     Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts, Forwarder,
-    Front, HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
+    Front, HeadVersion, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
     ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget,
-    PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, Stopped, StoreDepot,
-    Swap, SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,
+    PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, StoreDepot, Swap,
+    SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,
     TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
+pub use relay::{backups as backup, import};
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;
 pub use sign_in::{Inquiry, Jwk, KeySet, KeyState, LookUp, LookedUp, Next, TOKEN_TYPE};

@@ -167,10 +167,7 @@ pub(crate) enum Table {
     SaidSettled = 81,
     /// Number 0, in a mailbox: when each pending large value became whole.
     Arrivals = 82,
-    /// Number 0, in a mailbox of a service: what it has imported from each relay.
-    Imports = 83,
-    /// Number 0, in a mailbox of a service, by relay: the steps of a copy that is not finished.
-    ImportSteps = 84,
+    // 83 and 84 were of imports into PostgreSQL.
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

@@ -57,8 +57,7 @@ pub use net::{Listener, Proxy, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 #[cfg(feature = "relay")]
 pub use relay::{
-    Admission, ApnsOptions, FcmOptions, Import, ImportCounts, Relay, RelayOptions, UrgentMail,
-    WebPushOptions,
+    Admission, ApnsOptions, FcmOptions, Relay, RelayOptions, UrgentMail, WebPushOptions,
 };
 pub use relay_list::{RELAYS_MAX, RelayList};
 #[cfg(feature = "relay")]

@@ -104,7 +104,7 @@ pub async fn restore(
 }
 
 /// Shows at most one line a second.
-fn progress(globals: &Globals) -> impl FnMut(&str) + Send {
+pub fn progress(globals: &Globals) -> impl FnMut(&str) + Send {
     let mut last = None::<Instant>;
     move |what| {
         if last.is_none_or(|at| at.elapsed().as_secs() > 0) {
@@ -131,8 +131,10 @@ pub async fn status(mut operator: Operator) -> Report {
     let layout = operator.layout();
     let state = |cell| (cell, CellState::of(cell, layout, &relays));
     let states = BTreeMap::from_iter(layout.cells().into_iter().map(state));
+    let awaited = Vec::from_iter(layout.awaited());
     let mut report = Report::new(json!({
         "layout": layout.number(), "cells": states, "moving": layout.moving(), "relays": relays,
+        "awaited": awaited,
     }));
     for cell in layout.cells().into_iter().map(Some).chain([None]) {
         let own = Vec::from_iter(relays.iter().filter(|relay| relay.cell == cell));
@@ -146,7 +148,8 @@ pub async fn status(mut operator: Operator) -> Report {
         };
         report = report.lines(own.iter().flat_map(|relay| relay_lines(relay, layout)));
     }
-    report.lines(layout.moving().map(move_line))
+    let awaited = (!awaited.is_empty()).then(|| super::service_import::awaited_line(&awaited));
+    report.lines(layout.moving().map(move_line)).lines(awaited)
 }
 
 fn move_line(moving: &Move) -> String {

@@ -50,7 +50,7 @@ pub enum Service {
         #[command(flatten)]
         settings: Remaining,
     },
-    /// Take in the mailboxes of a relay that has stopped. It is safe to run again
+    /// Take over the mailboxes of a stopped relay, or of a service on PostgreSQL. It is safe to run again
     Import(super::service_import::Arguments),
     /// Start a new generation, after a cell was put back or failed over by force
     Renew {

@@ -1,76 +1,113 @@
-//! `service import`: taking the mailboxes of a stopped relay into a service.
+//! `service import`: taking over the mailboxes of a separate relay, or of a service on PostgreSQL.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kinfold::{Contact, Import, Imported, RelayOptions};
+use itertools::Itertools;
+use kinfold::cells::{Import, ImportNews, Imported, LeftBehind, Operator};
+use kinfold::{Contact, PeerKey};
 use serde_json::json;
 
+use super::cells::progress;
 use crate::arguments::Globals;
 use crate::failure::Result;
-use crate::output::Report;
-
-/// It says how far it is after each of this many mailboxes.
-const PROGRESS_MAILBOXES: u64 = 1_000;
+use crate::output::{Report, counted};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The stopped relay's settings, or its folder
-    relay: PathBuf,
+    /// A stopped relay's settings or folder, or the backup of a service on PostgreSQL
+    #[arg(required_unless_present = "lost")]
+    from: Option<PathBuf>,
+    /// For a backup: what psql has printed of one old cell's generations. Give one for each
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    generations: Vec<PathBuf>,
     /// A relay of the list that phones have used. Repeat it for each [default: those in its settings]
     #[arg(long = "relay", value_name = "KEY@HOST:PORT")]
     relays: Vec<Contact>,
-    /// When its folder was copied, if it is a copy
+    /// When the backup or the copy of the folder was made [default for a backup: earlier]
     #[arg(long, value_name = "WHEN")]
     copy: Option<Copied>,
-    /// The settings of any of the service's relays
+    /// End though some mailboxes are trimmed or damaged. Their members fill them again
+    #[arg(long)]
+    refill: bool,
+    /// Only stop awaiting the old relay with this key, whose mailboxes are gone for good
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["from", "generations", "relays", "copy", "refill"])]
+    lost: Option<PeerKey>,
+    /// The service's description, beside its `layout.key`
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Copied {
-    /// After the relay last ran
+    /// After the old relays last ran
     Final,
-    /// Before that, so its mailboxes are out of date
+    /// Before that, so the service goes on awaiting the final one
     Earlier,
 }
 
 impl Arguments {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let from = match self.relay.join("relay.toml") {
-            settings if settings.is_file() => RelayOptions::load(&settings)?,
-            _ if self.relay.is_dir() => RelayOptions::new(self.relay),
-            _ => RelayOptions::load(&self.relay)?,
-        };
-        let (is_final_copy, done) = (self.copy.map(|it| it == Copied::Final), AtomicU64::new(0));
-        let note = |id, imported| {
-            if let Imported::Incomplete | Imported::Damaged = imported {
-                globals
-                    .output
-                    .hint(&format!("Not all of {id} came along. Its members will refill it."));
+        let Self { from, generations, relays, copy, refill, lost, config } = self;
+        let mut progress = progress(globals);
+        if let Some(key) = lost {
+            let mut operator = Operator::of_cells(&config)?;
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(operator.stop_awaiting(key, progress))?;
+            let awaited = Vec::from_iter(operator.layout().awaited());
+            return Ok(Report::new(json!({ "awaited": awaited }))
+                .line(awaited_line(&awaited))
+                .hint("The journals of that relay are out of date until a quorum of their guardians has woken."));
+        }
+        let is_final_copy = copy.map(|it| it == Copied::Final);
+        let import =
+            Import { from: from.unwrap_or_default(), generations, relays, is_final_copy, refill };
+        let imported = import.run(&config, |news| match news {
+            ImportNews::Progress(what) => progress(what),
+            ImportNews::LeftBehind(id, why) => {
+                globals.output.hint(&format!("{id} {}.", in_words(why)))
             }
-            if let done = done.fetch_add(1, Relaxed) + 1
-                && done % PROGRESS_MAILBOXES == 0
-            {
-                globals.output.hint(&format!("Mailboxes so far: {done}."));
-            }
-        };
-        let import = Import { from, relays: self.relays, is_final_copy };
-        let counts = import.run(&RelayOptions::load(&self.config)?, note)?;
-        let line = |(imported, count): (&Imported, _)| {
-            let what = match imported {
-                Imported::Copied => "Copied",
-                Imported::Merged => "Merged",
-                Imported::Known => "Imported before",
-                Imported::Incomplete => "Incomplete",
-                Imported::Damaged => "Damaged",
-            };
-            format!("  {what}: {count}")
-        };
-        Ok(Report::new(json!({ "mailboxes": counts }))
-            .line(format!("The relay is imported. Mailboxes: {}.", done.into_inner()))
-            .lines(counts.iter().map(line))
-            .hint("Add its key to `old_key_files`, and point its address at the service."))
+        })?;
+        Ok(report(&imported))
+    }
+}
+
+fn report(imported: &Imported) -> Report {
+    let Imported { mailboxes, out_of_date, left_behind, bans, admissions, push_records, .. } =
+        *imported;
+    let counts = [
+        ("Out of date until their guardians have woken", out_of_date),
+        ("Not whole", left_behind),
+        ("Bans", bans),
+        ("Admissions", admissions),
+        ("Push records", push_records),
+    ];
+    let counts =
+        counts.iter().filter(|it| it.1 > 0).map(|(what, count)| format!("  {what}: {count}"));
+    let report = Report::new(json!(imported))
+        .line(format!("Imported the mailboxes of {}.", counted(mailboxes as usize, "journal")))
+        .lines(counts)
+        .line(awaited_line(&imported.awaited));
+    match imported.awaited.is_empty() {
+        true => report.hint("With a bucket, now run `kinfold relay --mark-bucket` on one relay."),
+        false => report,
+    }
+}
+
+/// Also for `service status`.
+pub fn awaited_line(awaited: &[PeerKey]) -> String {
+    match awaited.iter().join(", ") {
+        keys if keys.is_empty() => "The service awaits no further import.".into(),
+        keys => format!("Saves go through, but wakes fail until the final import of {keys}."),
+    }
+}
+
+fn in_words(why: LeftBehind) -> &'static str {
+    match why {
+        LeftBehind::Trimmed => "has let go of facts that the service lacks",
+        LeftBehind::Damaged => "is damaged",
+        LeftBehind::LostObject => {
+            "names an object that is neither in the old bucket nor in the service's"
+        }
+        LeftBehind::UnknownGeneration => "is in a partition for which no file has a generation",
     }
 }

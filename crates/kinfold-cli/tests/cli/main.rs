@@ -10,6 +10,7 @@ mod damage;
 mod data;
 mod fleet;
 mod fleet_runner;
+mod imports;
 mod listing;
 mod local;
 mod moving;

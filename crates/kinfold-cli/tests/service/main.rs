@@ -11,7 +11,6 @@ mod commands;
 mod crowd;
 mod drill;
 mod failures;
-mod import;
 mod keys;
 mod launcher;
 mod layouts;

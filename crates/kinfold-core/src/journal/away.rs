@@ -226,28 +226,6 @@ impl Journal {
         Ok(())
     }
 
-    /// Puts back into the rows that wait for a refill each body that is among an object's `bytes`.
-    pub fn bring_back_to_tails(
-        &self,
-        rows: &mut Rows,
-        (object, bytes): (ObjectName, &[u8]),
-    ) -> Result<()> {
-        for tail in self.tails() {
-            let mut from = RowKey::new(tail, Table::Segment);
-            let to = from.clone().end();
-            while let Some((key, mut segment)) = rows.scan::<Segment>(&from, &to, 1)?.pop() {
-                if segment.bring_back(|_, away| {
-                    (away.object == object).then(|| away.find_in(bytes, 0))?
-                }) {
-                    rows.put(&key, &segment)?;
-                }
-                from = key.next();
-            }
-            rows.take_growth(tail);
-        }
-        Ok(())
-    }
-
     /// The first run from `next` up to position `end` with a body in `object` that is not among its `bytes`.
     pub fn first_unsound(
         &self,

@@ -53,7 +53,7 @@ impl Staffing {
             (holding.cell, if is_lost { self.number_after(last) } else { holding.generation })
         });
         let (sites, relays) = (self.sites.clone(), self.relays.clone());
-        let plan = Plan { sites, relays, holdings, moving, retired };
+        let plan = Plan { sites, relays, holdings, moving, retired, ..last.plan().clone() };
         plan.check(last.service())?;
         for cell in last.busy_cells().difference(lost) {
             if let [one, other, ..] = self.dismissed(last, *cell)[..] {

@@ -26,6 +26,10 @@ pub enum Goal {
     Balance(BTreeSet<Cell>),
     /// Each partition has a new generation, which is higher than this.
     Renew(u64),
+    /// The service awaits the imports of these old relays, or has done so.
+    Await(BTreeSet<PeerKey>),
+    /// It awaits this one no longer.
+    StopAwaiting(PeerKey),
 }
 
 /// Send its [`request`](Self::request) to all its [`relays`](Self::relays), and let it [`hear`](Self::hear) the replies
@@ -178,7 +182,9 @@ impl Command {
     fn missing(&self, replies: &Replies) -> Vec<&str> {
         let needs_all = match self.phase {
             Phase::Locking => true,
-            Phase::Locked | Phase::Signed => self.staffing().is_some(),
+            Phase::Locked | Phase::Signed => {
+                self.staffing().is_some() || matches!(self.goal, Goal::Await(_))
+            }
             Phase::Finishing(_) | Phase::Noting(_) => false,
         };
         let mut missing = if needs_all { self.absent(replies) } else { BTreeSet::new() };
@@ -234,6 +240,7 @@ impl Command {
             true => Ok(()),
             false => refuse(format!("the service has no cell {cell}")),
         };
+        let unless_present = |plan| if plan == *layout.plan() { Err(Step::Done) } else { Ok(plan) };
         let wanted = match &self.goal {
             Goal::Staff(_) | Goal::Renew(_) if self.phase == Phase::Signed => {
                 return Ok(Err(Step::Done));
@@ -242,10 +249,12 @@ impl Command {
                 let holdings = layout.holdings_where(|_, it| (it.cell, self.next_number()));
                 return Ok(Ok(Plan { holdings, ..layout.plan().clone() }));
             }
+            Goal::Await(keys) => return Ok(unless_present(layout.awaiting(keys))),
+            Goal::StopAwaiting(key) => return layout.not_awaiting(*key).map(unless_present),
             Goal::Staff(staffing) => {
                 let plan = staffing.plan_after(layout)?;
                 check_twins(staffing, layout, replies)?;
-                return Ok(if plan == *layout.plan() { Err(Step::Done) } else { Ok(plan) });
+                return Ok(unless_present(plan));
             }
             Goal::Move(partitions, to) => {
                 check(to).map(|()| partitions.iter().map(|it| (*it, *to)).collect())?

@@ -6,11 +6,12 @@
 //! | File | Job |
 //! | --- | --- |
 //! | `plan.rs`, `partition.rs` | What a layout says, and what makes it sound |
-//! | `changes.rs`, `moves.rs` | The plans that may follow one |
+//! | `changes.rs`, `moves.rs`, `imports.rs` | The plans that may follow one |
 //! | `command.rs`, `kept.rs`, `lock.rs` | The operator's and the relays' sides of a change, and the lock between them |
 
 mod changes;
 mod command;
+mod imports;
 mod kept;
 mod lock;
 mod moves;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changes::Staffing;
 pub use self::command::{Command, Goal, Step};
+pub use self::imports::OldRelay;
 pub use self::kept::{Change, Kept, Reply, Request};
 pub use self::lock::{Ballot, Pledge};
 pub use self::moves::{Custody, Move, Stage};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Move, Partition, Partitions, Post, Site};
+use super::{Move, OldRelay, Partition, Partitions, Post, Site};
 use crate::limits::{LAYOUT_NAME_BYTES_MAX, LAYOUT_RELAYS_MAX, PARTITIONS};
 use crate::{Cell, Contact, Error, PeerKey, Result};
 
@@ -25,6 +25,9 @@ pub struct Plan {
     pub moving: Option<Move>,
     /// The last [`LAYOUT_RELAYS_MAX`] relays that have left. One that dials is shown the layout, and stops.
     pub retired: Vec<Retired>,
+    /// The old relays whose mailboxes it takes over.
+    #[serde(default)]
+    pub imports: Vec<OldRelay>,
 }
 
 /// A relay that has been removed or replaced.
@@ -76,7 +79,7 @@ impl Plan {
             generation: 1,
         };
         let holdings = (0..count).zip(cells).map(share).collect();
-        Self { sites, relays, holdings, moving: None, retired: Vec::new() }
+        Self { sites, relays, holdings, moving: None, retired: Vec::new(), imports: Vec::new() }
     }
 
     /// The same for relays with these keys and addresses, in the sites `a`, `b` and `c` by turns. Each three make
@@ -100,7 +103,7 @@ impl Plan {
         }
         self.sites.iter().try_for_each(|site| check_name("site", site))?;
         check_distinct("two sites have the name", &self.sites)?;
-        if self.relays.len().max(self.retired.len()) > LAYOUT_RELAYS_MAX {
+        if self.relays.len().max(self.retired.len()).max(self.imports.len()) > LAYOUT_RELAYS_MAX {
             return refuse(format!("a service has at most {LAYOUT_RELAYS_MAX} relays"));
         }
         let relays = self.relays.iter().map(|relay| self.post(relay, service));

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::import::Record;
 use super::{Mailboxes, Stint, lock};
 use crate::wire::{Gap, OpenGaps};
 use crate::{Config, Contact, Hash, JournalId, PeerKey, Time, mailboxes};
@@ -25,8 +24,6 @@ pub(super) struct Absences {
     key: PeerKey,
     /// The keys of the relays whose mailboxes it has taken over, and for which it answers too.
     old_keys: Vec<PeerKey>,
-    /// The relays whose every mailbox has been imported, as it was when they stopped.
-    imported: Vec<PeerKey>,
     /// Each list by which phones have picked mailboxes since the relay was opened, the newest last.
     lists: Vec<List>,
 }
@@ -78,10 +75,9 @@ impl Absences {
     }
 
     /// An import comes before its key is among the old ones.
-    fn moves(&self, list: &List, id: JournalId, record: &Record) -> bool {
-        let is_ours = |key| {
-            key == self.key || self.old_keys.contains(&key) || record.sources.contains_key(&key)
-        };
+    fn moves(&self, list: &List, id: JournalId, imported: &[PeerKey]) -> bool {
+        let is_ours =
+            |key| key == self.key || self.old_keys.contains(&key) || imported.contains(&key);
         !list.relays.is_empty() && !list.mailboxes(id).any(is_ours)
     }
 }
@@ -140,19 +136,10 @@ impl Mailboxes {
         lock(&self.absences).old_keys = old_keys;
     }
 
-    /// Tells it the relays whose every mailbox has been imported, in place of the last that it was told of.
-    pub fn know_imported(&self, keys: Vec<PeerKey>) {
-        lock(&self.absences).imported = keys;
-    }
-
-    /// The imported relays, for as long as it answers for any old key.
-    pub(super) fn imported_relays(&self) -> BTreeSet<PeerKey> {
-        let absences = lock(&self.absences);
-        absences.imported.iter().copied().filter(|_| !absences.old_keys.is_empty()).collect()
-    }
-
-    pub(super) fn is_imported(&self, key: PeerKey) -> bool {
-        lock(&self.absences).imported.contains(&key)
+    /// The old relays that the layout names. The slip of a mailbox that lacks the mail of one has a gap for that.
+    fn imported_relays(&self) -> Vec<PeerKey> {
+        let membership = self.membership();
+        membership.iter().flat_map(|it| &it.layout.plan().imports).map(|it| it.key).collect()
     }
 
     /// What a phone is told of `gaps` if it has dialled an `old_key`.
@@ -180,9 +167,9 @@ impl Mailboxes {
     }
 
     /// Whether the list gives the journal's mailboxes to other relays.
-    pub(super) fn has_moved(&self, id: JournalId, record: &Record) -> bool {
-        let absences = lock(&self.absences);
-        absences.lists.last().is_some_and(|list| absences.moves(list, id, record))
+    pub(super) fn has_moved(&self, id: JournalId) -> bool {
+        let (imported, absences) = (self.imported_relays(), lock(&self.absences));
+        absences.lists.last().is_some_and(|list| absences.moves(list, id, &imported))
     }
 
     /// The number of the newest [`Listing`].
@@ -205,10 +192,9 @@ impl Mailboxes {
         &self,
         id: JournalId,
         (since, before): (u64, Option<&Placing>),
-        record: &Record,
     ) -> Option<Listing> {
-        let absences = lock(&self.absences);
-        let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id, record));
+        let (imported, absences) = (self.imported_relays(), lock(&self.absences));
+        let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id, &imported));
         let (number, kept) = (self.number_of(lists), before.map_or(0, |it| it.version));
         let seen = match self.is_alone() {
             false if number < kept => return None,
@@ -222,8 +208,8 @@ impl Mailboxes {
         // An old key stands for this relay, unless a service may lack that relay's mail.
         let present = |key| {
             let is_in =
-                self.is_alone() || record.accounts_for(key, absences.imported.contains(&key));
-            if is_in && absences.old_keys.contains(&key) { absences.key } else { key }
+                imported.contains(&key) || (self.is_alone() && absences.old_keys.contains(&key));
+            if is_in { absences.key } else { key }
         };
         let placing = lists.last().map(|it| Placing {
             version: it.version,
@@ -231,14 +217,13 @@ impl Mailboxes {
         });
         let first = match before {
             Some(placing) => placing.mailboxes.clone(),
-            None if record.relays.picked.is_empty() => absences.old_keys.iter().copied().collect(),
-            None => record.relays.picked.clone(),
+            None => absences.old_keys.iter().copied().collect(),
         };
         let later = unseen.iter().flat_map(|list| list.mailboxes(id));
         let former = BTreeSet::from_iter(first.into_iter().chain(later).map(present));
         // Nothing says which mailboxes the journal had before the first list. A new partner is lost, and so
         // shows a change. A mailbox that is now alone has no such sign.
-        let is_unplaced = before.is_none() && record.relays.picked.is_empty();
+        let is_unplaced = before.is_none();
         let has_lost_one = |it: &Placing| {
             !former.is_subset(&it.mailboxes) || (is_unplaced && it.mailboxes.len() == 1)
         };

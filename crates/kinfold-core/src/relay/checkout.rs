@@ -178,11 +178,6 @@ impl Checkout {
         *swaps >= STREAK_SWAPS_MAX
     }
 
-    /// Lets its next swap go with no rest.
-    pub fn end_streak(&self) {
-        lock(&self.state).streak.0 = 0;
-    }
-
     pub fn require_held_under(&self, bytes: u64) {
         let mut state = lock(&self.state);
         state.held_bytes_max = state.held_bytes_max.min(bytes);

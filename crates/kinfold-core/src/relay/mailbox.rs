@@ -13,9 +13,8 @@ use std::sync::Arc;
 use self::keeping::Effects;
 use self::slipping::InCell;
 use self::telling::Outline;
-pub(super) use self::twinning::{Clearance, Fate, Share};
+pub(super) use self::twinning::{Clearance, Fate, Share, is_sound};
 use super::checkout::{Checkout, Stake, Tick};
-use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
@@ -173,6 +172,8 @@ impl Mailbox {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Had(had) => mailbox.on_had(replica, caller, had)?,
+                    // An old relay may take further saves, of which no guardian can speak yet.
+                    Message::Filled(_) if caller.relay.awaits_imports() => {}
                     Message::Filled(witness) => {
                         mailbox.count_filler(&replica.journal, caller, witness);
                         mailbox.on_filled(replica, caller, witness)?
@@ -404,18 +405,7 @@ impl Mailbox {
     ) -> Result<(Gaps, bool)> {
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
-        let (mut is_news, mut seen) = (false, seen.filter(|_| is_member));
-        if let Some(key) = caller.session.old_key.filter(|_| caller.relay.depot.is_shared()) {
-            let stopped = (key, caller.relay.is_imported(key));
-            is_news = Record::note_stopped((rows, &mut gaps), stopped, caller.now)?;
-            if let Some(unknown) = seen
-                && !gaps.accounts_for(rows, unknown)?
-                && Record::keep_for_import((rows, &mut gaps), key, unknown)?
-            {
-                seen = None;
-            }
-        }
-        is_news |= is_member
+        let is_news = is_member
             && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
         if is_news {
             self.tell_of(gaps.to_tell());

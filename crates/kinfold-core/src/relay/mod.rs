@@ -17,7 +17,7 @@ mod forgetting;
 mod forwarding;
 mod held;
 mod idle;
-mod import;
+pub mod import;
 mod inbox;
 mod line;
 mod mailbox;
@@ -57,7 +57,6 @@ pub use self::forwarding::{
     Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
     TrunkOutput,
 };
-pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
 use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};

@@ -178,9 +178,14 @@ impl Passes {
     /// a change of the key that signs passes. An open relay has none, or strangers could get one.
     pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Vec<Pass>> {
         let Some(terms) = self.terms.get() else { return Ok(Vec::new()) };
-        let kept = Slip::load(rows)?.pass.or(rows.get(&row())?).filter(|it| self.is_operators(it));
+        let kept = Slip::load(rows)?.pass.or(kept(rows)?).filter(|it| self.is_operators(it));
         Ok(kept.into_iter().chain([Pass::issue(id, &terms.secret)]).collect())
     }
+}
+
+/// The operator's pass, on a relay that is in no cell.
+pub(super) fn kept(rows: &mut Rows) -> Result<Option<Pass>> {
+    rows.get(&row())
 }
 
 fn row() -> RowKey {

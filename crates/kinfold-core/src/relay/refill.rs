@@ -18,14 +18,13 @@ use self::given::Given;
 use self::lineage::Lineage;
 pub(super) use self::term::Term;
 use super::absence::{Listing, Placing};
-use super::import::Record;
 use super::{Mailboxes, Stint};
 use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
-use crate::{Contact, JournalId, PeerKey, Result, Time};
+use crate::{JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 pub(super) const STORE_EVERY_S: u64 = 3600;
@@ -75,7 +74,7 @@ impl Gaps {
         now: Time,
     ) -> Result<Self> {
         let Listing { number: listing, has_moved, placing, .. } =
-            relay.listing(id, (0, None), &Record::default()).unwrap_or_default();
+            relay.listing(id, (0, None)).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
         let mut gaps = Self {
             stint: relay.stint(generation, now),
@@ -85,7 +84,6 @@ impl Gaps {
             ..Self::default()
         };
         gaps.renew(rows, None, now)?;
-        Record::found(rows, relay.imported_relays())?;
         gaps.save(rows).map(|()| gaps)
     }
 
@@ -227,71 +225,19 @@ impl Gaps {
 
     pub fn begin(&mut self, rows: &mut Rows, gap: Gap, now: Time) -> Result<()> {
         self.open.insert(gap, Refill::new(now));
-        if gap == Gap::Missed {
-            Record::stop_awaiting(rows)?;
-        }
-        self.dismiss_witnesses(rows)
-    }
-
-    /// The witnesses so far must speak again, since they may have left something out.
-    pub fn dismiss_witnesses(&mut self, rows: &mut Rows) -> Result<()> {
+        // The witnesses so far must speak again, since they may have left something out.
         self.open.values_mut().for_each(|refill| refill.witnesses.clear());
         self.save(rows)
     }
 
-    /// Notes that a stopped relay's journal was last given to the `picked` relays. Its downtime
-    /// is made up for only if all its mailboxes are among those.
-    pub fn end_among(&mut self, rows: &mut Rows, picked: &[&Contact], now: Time) -> Result<()> {
-        let former =
-            rows.get::<Placing>(&placing_row())?.map(|it| it.mailboxes).unwrap_or_default();
-        let has_left = |key: &PeerKey| picked.iter().all(|relay| relay.key != *key);
-        match self.has_moved || former.iter().any(has_left) {
-            true => self.begin(rows, Gap::Missed, now),
-            false => Ok(()),
-        }
+    /// Whether the journal's other mailboxes make up for all that it may lack.
+    pub fn is_only_downtime(&self) -> bool {
+        self.to_tell().worst.is_none_or(|gap| gap == Gap::Downtime)
     }
 
-    /// Opens the gaps of an imported mailbox. Its downtime is left out, which all mailboxes together close.
-    /// Returns whether that one had missed facts.
-    pub fn take_over(&mut self, rows: &mut Rows, imported: &Self) -> Result<bool> {
-        for (gap, refill) in imported.open.range(Gap::Missed..) {
-            let later = self.open.remove(gap).filter(Refill::is_recent);
-            let Refill { since, clock, .. } = *later.as_ref().unwrap_or(refill);
-            self.open.insert(*gap, Refill { since, clock, witnesses: BTreeMap::new() });
-        }
-        self.save(rows).map(|()| imported.open.contains_key(&Gap::Missed))
-    }
-
-    /// Notes that a mailbox has just been copied from `imported`, and awaits the journal's others.
-    pub fn begin_copy(
-        rows: &mut Rows,
-        relay: &Mailboxes,
-        read: (JournalId, u64),
-        imported: &Self,
-        now: Time,
-    ) -> Result<Self> {
-        let mut gaps = Self { device: DeviceUse::Absent, ..Self::found(rows, relay, read, now)? };
-        gaps.succeed(rows, imported, now)?;
-        gaps.begin(rows, Gap::Missed, now).map(|()| gaps)
-    }
-
-    /// Notes that the mailbox holds all that `imported` did, so only a later stamp from there shows a loss.
-    pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
-        self.device = self.device.min(imported.device);
-        self.lineage.succeed(&imported.lineage, self.run, (self.stint, now.wall_s, now.boot));
-        Term::begin(rows, self.lineage.stamp.generation)?;
-        self.save_lineage(rows)
-    }
-
-    /// When its gap of missed facts began, if it has one.
-    pub fn missed_since(&self) -> Option<Clock> {
-        self.open.get(&Gap::Missed).map(|refill| refill.since)
-    }
-
-    /// Ends the gap of missed facts that began at `since`, unless another has begun in its place.
-    pub fn end_missed(&mut self, rows: &mut Rows, since: Clock) -> Result<()> {
-        self.open.retain(|gap, refill| (*gap, refill.since) != (Gap::Missed, since));
-        self.save(rows)
+    /// What the mailbox has kept of the last list that it has taken into account.
+    pub fn placing(rows: &mut Rows) -> Result<Option<Placing>> {
+        rows.get(&placing_row())
     }
 
     /// Notes that `phone` has nothing more to give.
@@ -329,7 +275,7 @@ impl Gaps {
         now: Time,
     ) -> Result<()> {
         let before = rows.get::<Placing>(&placing_row())?;
-        let listing = relay.listing(id, (self.listing, before.as_ref()), &Record::load(rows)?);
+        let listing = relay.listing(id, (self.listing, before.as_ref()));
         let Some(listing) = listing else { return Ok(()) };
         // An earlier release followed lists, but kept no note of them.
         let has_skipped = listing.has_missed_first && self.device != DeviceUse::Unknown;

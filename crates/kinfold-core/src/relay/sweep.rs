@@ -10,7 +10,6 @@ use super::checkout::Outcome;
 use super::commits::unless_passing;
 use super::copies::Laggard;
 use super::idle::Idle;
-use super::import::Record;
 use super::mailbox::Replica;
 use super::members::SILENT_S_CRAMPED;
 use super::{Mailbox, Mailboxes, lock};
@@ -230,7 +229,7 @@ impl Mailboxes {
         let is_forgotten = self.forget_if(id, now, |mailbox, replica| {
             mailbox.review_ban(replica, self, now)?;
             let Replica { journal, rows, .. } = replica;
-            has_moved = self.has_moved(id, &Record::load(rows)?);
+            has_moved = self.has_moved(id);
             // The ban's own swap may have been lost.
             if self.twins.is_none() && self.is_still_banned(id) {
                 return Ok(true);

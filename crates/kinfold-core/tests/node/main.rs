@@ -23,7 +23,6 @@ mod forgetting;
 mod forwarding;
 mod health;
 mod history;
-mod imports;
 mod index;
 mod layouts;
 mod life;

@@ -8,7 +8,8 @@ use kinfold_core::{Cell, PeerKey};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::{Result, files};
+use super::SETTINGS;
+use crate::{BucketOptions, RelayOptions, Result, files};
 
 /// The file from which [`init`](Self::init) makes a service.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +88,16 @@ impl Description {
         };
         let relays = plan.relays.into_iter().zip(relays).map(describe).collect();
         Self { sites: plan.sites, settings: Table::new(), relays }
+    }
+
+    /// The bucket of its first relay, if it was read from `path`.
+    pub(super) fn bucket(&self, path: &Path) -> Result<Option<BucketOptions>> {
+        let Some(relay) = self.relays.first() else { return Ok(None) };
+        let mut table = self.settings.clone();
+        merge_settings(&mut table, relay.settings.clone());
+        table.retain(|key, _| key == "bucket");
+        let settings = path.with_file_name(&relay.name).join(SETTINGS);
+        Ok(RelayOptions::parse(&settings, &files::to_toml(&table)?)?.bucket)
     }
 
     /// The plan of a new service whose relays have these own keys.

@@ -177,7 +177,9 @@ fn own_key(folder: &Path, relay: &DescribedRelay, last: Option<&Layout>) -> Resu
 }
 
 /// On a thread of its own, since the caller may be a runtime's.
-fn block_on<T: Send, F: Future<Output = Result<T>>>(start: impl FnOnce() -> F + Send) -> Result<T> {
+pub(super) fn block_on<T: Send, F: Future<Output = Result<T>>>(
+    start: impl FnOnce() -> F + Send,
+) -> Result<T> {
     let run = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         runtime.map_err(cannot("start a runtime"))?.block_on(start())

@@ -1,4 +1,4 @@
-//! A service of cells, as its operator sees it: the settings, `init`, `status`, moves and backups.
+//! A service of cells, as its operator sees it: the settings, `init`, `status`, moves, backups and imports.
 //!
 //! The relays' own side is in `relay/between/`, and the rules are in the core.
 
@@ -8,6 +8,7 @@ mod commands;
 mod description;
 mod giving;
 pub(crate) mod greeting;
+mod import;
 mod init;
 pub(crate) mod kept;
 pub(crate) mod mark;
@@ -24,6 +25,7 @@ use kinfold_core::layout::Layout;
 pub use self::backup::Restored;
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::giving::Giver;
+pub use self::import::{Import, ImportNews, Imported, LeftBehind};
 pub use self::options::CellsOptions;
 pub use self::state::CellState;
 pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};

@@ -15,9 +15,10 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::greeting::{Greeting, Purpose};
+use super::init::block_on;
 use super::{Description, LAYOUT, SERVICE_KEY, load_layout, open_given_key};
 use crate::net::{Credentials, Host, Settings};
-use crate::{RelayOptions, Result};
+use crate::{Error, RelayOptions, Result};
 
 /// How long a relay has to answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -65,6 +66,8 @@ pub struct RelayStatus {
     pub held_bytes: u64,
     /// The size at which it answers `full`.
     pub held_bytes_max: u64,
+    /// That of its disk, by which the bucket knows it.
+    pub generation: Option<u64>,
     /// The phones that have dialled it.
     pub phones: usize,
     /// How far it has caught up with its twins, unless it only forwards.
@@ -102,9 +105,13 @@ impl Operator {
             let Some(cells) = options.cells else { return Ok(None) };
             (options.key_file, cells.layout_file)
         };
-        let secret = open_given_key(&key_file)?;
+        Self::with(&key_file, layout_file).map(Some)
+    }
+
+    fn with(key_file: &Path, layout_file: PathBuf) -> Result<Self> {
+        let secret = open_given_key(key_file)?;
         let layout = load_layout(&layout_file, PeerKey(secret.public()))?;
-        Ok(Some(Self { secret, layout, layout_file }))
+        Ok(Self { secret, layout, layout_file })
     }
 
     /// The layout that it has read, or the later one that it has [followed](Self::follow).
@@ -134,6 +141,30 @@ impl Operator {
             }
         };
         join_all(self.layout.relays().iter().map(report)).await
+    }
+}
+
+impl RelayOptions {
+    /// Those of its service's disks, as far as the relays answer. Each cell needs one, unless it `has_own` and that is
+    /// its cell. It blocks.
+    pub(crate) fn generations_of_cells(&self, has_own: bool) -> Result<Vec<u64>> {
+        let Some(cells) = &self.cells else { return Ok(Vec::new()) };
+        let mut operator = Operator::with(&self.key_file, cells.layout_file.clone())?;
+        let reports = block_on(|| async {
+            let reports = operator.status().await;
+            Ok(if operator.follow(&reports) { operator.status().await } else { reports })
+        })?;
+        let own =
+            operator.layout.relay_with(PeerKey(open_given_key(&cells.own_key_file)?.public()));
+        let known = reports.iter().filter_map(|it| it.cell.zip(it.status.as_ref()?.generation));
+        let (mut known, generations): (Vec<_>, Vec<_>) = known.unzip();
+        known.extend(own.and_then(|post| post.cell).filter(|_| has_own));
+        match operator.layout.cells().into_iter().find(|cell| !known.contains(cell)) {
+            None => Ok(generations),
+            Some(cell) => Err(Error::Io(format!(
+                "no relay of cell {cell} answers, and each cell must become an owner of the bucket: start one"
+            ))),
+        }
     }
 }
 

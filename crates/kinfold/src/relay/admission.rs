@@ -65,7 +65,7 @@ impl RelayOptions {
     }
 
     /// The journals in the files of admitted and of banned ones. A bad line is an error.
-    pub(super) fn read_lists(&self) -> Result<[Vec<JournalId>; 2]> {
+    pub(crate) fn read_lists(&self) -> Result<[Vec<JournalId>; 2]> {
         let list = |path: PathBuf| read_whole(&path).map(Vec::from_iter);
         Ok([list(self.admitted_path())?, list(self.banned_path())?])
     }
@@ -140,7 +140,7 @@ impl RelayOptions {
 pub(super) struct Admitting {
     /// A service's cells, and what has been read there of each [`List`].
     pub cells: Option<Postgres>,
-    followed: [Followed; 3],
+    followed: [Followed; 2],
     admitted: Option<Vec<JournalId>>,
     banned: BTreeSet<JournalId>,
     /// The inode, length and time of the file of bans when it was last read, once it has been.
@@ -195,10 +195,7 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
-        if let (Some(cells), [admitted, banned, imported]) = (&self.cells, &mut self.followed) {
-            if let Some(names) = cells.follow(List::Imported, imported) {
-                mailboxes.know_imported(names.iter().map(|name| PeerKey(name.0)).collect());
-            }
+        if let (Some(cells), [admitted, banned]) = (&self.cells, &mut self.followed) {
             cells.follow(List::Admitted, admitted).into_iter().for_each(|it| mailboxes.admit(it));
             let Some(all) = cells.follow(List::Banned, banned) else { return Ok(()) };
             mailboxes.ban(all.iter().copied().collect(), service.clock.now())?;

@@ -79,7 +79,8 @@ impl RelayOptions {
     /// Those of its store, which a running relay may have open.
     fn generations(&self) -> Result<Vec<u64>> {
         let Some(cells) = self.open_cells()? else {
-            return Ok(Vec::from_iter(FileDepot::number_in(&self.data, &self.folder_note())?));
+            let own = FileDepot::number_in(&self.data, &self.folder_note())?;
+            return Ok(own.into_iter().chain(self.generations_of_cells(own.is_some())?).collect());
         };
         cells.health().try_for_each(|(_, health)| health)?;
         cells.note_marked()?;

@@ -24,7 +24,7 @@ impl RelayOptions {
     }
 
     /// The key of a relay that has one already.
-    pub(super) fn public_key(&self) -> Result<PeerKey> {
+    pub(crate) fn public_key(&self) -> Result<PeerKey> {
         self.key_file.metadata().map_err(cannot(format!("read {}", self.key_file.display())))?;
         Ok(PeerKey(self.open_key()?.public()))
     }
@@ -35,7 +35,7 @@ impl RelayOptions {
     }
 
     /// The file that names the relay's last data folder.
-    pub(super) fn folder_note(&self) -> PathBuf {
+    pub(crate) fn folder_note(&self) -> PathBuf {
         self.key_file.with_added_extension("folder")
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use kinfold_core::{Cell, DiskError, JournalId, PeerKey};
+use kinfold_core::{Cell, DiskError, JournalId};
 
 use super::Postgres;
 use super::cell::CellLine;
@@ -139,14 +139,6 @@ impl Postgres {
             column(&cell.call("select import_bans_1($1, $2, $3)", &[&ids]).await?, 0)
         })?;
         Ok(journals.iter().zip(answers).filter(|it| it.1).map(|(id, _)| *id).collect())
-    }
-
-    /// Whether the relay with this `key` is in [`List::Imported`], or 0.8.0 may have imported it.
-    pub(crate) fn has_imported(&self, key: PeerKey) -> Result<bool> {
-        let sql = "select coalesce((select name from imported where name = $1), absent_1('imported', $1)) is not null
-                or (select has_unknown_past from cell)
-            from served where number = partition_of($1)";
-        self.ask_primary(sql, JournalId(key.0))
     }
 
     pub(super) fn has_ban(&self, journal: JournalId) -> Result<bool> {

@@ -59,6 +59,10 @@ use self::space::Side;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};
 pub(crate) use self::upgrade::Fenced;
+#[cfg(feature = "fuzzing")]
+pub use self::upgrade::service::fuzzing::OLD_BACKUP;
+#[cfg(feature = "relay")]
+pub(crate) use self::upgrade::service::{Generations, OldBackup, OldPartition};
 use self::upgrade::{BORDER_FILE, Import};
 use crate::folder::{At, Folder, unless_full};
 

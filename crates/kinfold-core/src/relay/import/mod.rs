@@ -1,207 +1,123 @@
-//! Taking the mailboxes of a stopped relay into a service, whose relays may serve them meanwhile.
+//! Reading the mailboxes of an old relay, to give them to a service of cells. docs/protocol/layouts.md has the rules.
 //!
-//! A journal's first mailbox is copied, and any other is merged as if a guardian had sent it.
+//! An import opens no gap and closes none. It only [vouches](Slip::vouch) for a mailbox, which otherwise keeps the
+//! `Lost` gap of one that was never founded.
 
-mod copying;
-mod merging;
-mod record;
+mod tails;
 
-use serde::Serialize;
-
-pub(super) use self::record::Record;
-use super::mailbox::Replica;
-use super::objects::want_lacked;
+use self::tails::Tails;
+use super::Mailboxes;
+use super::absence::Placing;
+use super::backups::{MailboxPages, Page};
+pub use super::objects::copy_objects;
+use super::objects::named_objects;
 use super::refill::Gaps;
-use super::{Mailbox, Mailboxes, forgetting};
+use super::slip::{Author, Listed, Slip};
+use super::{lock, passes};
+use crate::crypto::SigningSecret;
+use crate::ids::encode;
 use crate::journal::Journal;
+use crate::layout::{Layout, Site};
 use crate::rows::Rows;
-use crate::sync::proposed_phones;
 use crate::upgrade::hidden_rows;
-use crate::wire::Gap;
-use crate::{Config, Contact, DiskError, Error, Head, JournalId, PeerKey, Result, Time, mailboxes};
+use crate::{JournalId, ObjectName, Pass, PeerKey, Result, Time};
 
-/// How often one step is tried, while phones win the swaps.
-const TRIES: usize = 16;
-
-/// A stopped relay.
-pub struct Stopped<'a> {
+/// The mailboxes of a separate relay, or some of those of a service on PostgreSQL.
+pub struct OldStore<'a> {
     /// They are only read.
     pub mailboxes: &'a Mailboxes,
-    /// Its key.
+    /// The key by which phones knew it.
     pub key: PeerKey,
-    /// All relays among which phones have picked each journal's two.
-    pub relays: &'a [Contact],
-    /// Whether these are from a copy that was made before it last ran.
-    pub is_earlier: bool,
-    /// Whether the service has had all of them before. It may then have served and dropped one that it lacks now.
-    pub was_imported: bool,
+    /// That of the service. It names all old relays, among which phones have picked each journal's mailboxes.
+    pub layout: &'a Layout,
+    /// Whether it has stopped for good, and holds all that it held then.
+    pub is_final: bool,
 }
 
-/// What has become of one of its mailboxes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Imported {
-    /// The service has its rows.
-    Copied,
-    /// The service had the journal, and now has all of this mailbox too.
-    Merged,
-    /// An earlier run has taken it.
-    Known,
-    /// Some of it is lost, does not follow from what the service holds, or does not fit. Members refill that.
-    Incomplete,
-    /// It cannot be read. Members refill it.
-    Damaged,
-}
-
-/// One mailbox on its way. Changes to `rows` are never committed.
-struct Import<'a> {
-    service: &'a Mailboxes,
-    from: &'a Stopped<'a>,
+/// One of those, as the pages to give. Changes to its rows are never committed.
+pub struct OldMailbox {
     journal: Journal,
     rows: Rows,
-    gaps: Gaps,
-    now: Time,
+    pages: MailboxPages,
+    tails: Tails,
+    has_gap: bool,
 }
 
-impl Stopped<'_> {
-    fn picked(&self, id: JournalId) -> Vec<&Contact> {
-        mailboxes(&id.0, self.relays, Config::default().mailboxes)
-    }
-}
+impl OldStore<'_> {
+    /// Fails with [`DiskError::Damaged`](crate::DiskError::Damaged) if this mailbox alone cannot be read.
+    pub fn open(&self, id: JournalId, now: Time) -> Result<OldMailbox> {
+        let opened = self.mailboxes.opened(id)?;
+        let mut rows = Rows::new(opened.rows?);
+        hidden_rows::move_in_mailbox(&mut rows)?;
+        let journal = Journal::load(&mut rows, id)?;
+        let gaps = Gaps::load(&mut rows, self.mailboxes, (id, opened.version.generation), now)?;
+        lock(&self.mailboxes.noted).clear();
 
-impl Mailboxes {
-    /// Takes one mailbox into a shared store. After [`DiskError::Unavailable`] or a crash, call it again.
-    pub fn import(&self, from: &Stopped, id: JournalId, now: Time) -> Result<Imported> {
-        let opened = from.mailboxes.opened(id)?;
-        let imported = opened.rows.map_err(Error::from).and_then(|store| {
-            let mut rows = Rows::new(store);
-            hidden_rows::move_in_mailbox(&mut rows)?;
-            let journal = Journal::load(&mut rows, id)?;
-            let mut gaps =
-                Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
-            gaps.end_among(&mut rows, &from.picked(id), now)?;
-            Import { service: self, from, journal, rows, gaps, now }.run()
-        });
-        self.shrink(now)?;
-        match imported {
-            Err(Error::Disk(DiskError::Damaged(_))) => self.step(id, now, |mailbox, replica| {
-                if let Replica { journal, rows, .. } = replica
-                    && journal.root.chain > 0
-                {
-                    let mut gaps = Gaps::load(rows, self, mailbox.as_read()?, now)?;
-                    Record::note_stopped((rows, &mut gaps), (from.key, false), now)?;
-                }
-                copying::drop_unfinished(replica, from.key).map(|_| Imported::Damaged)
-            }),
-            imported => imported,
+        let picked = self.layout.old_mailboxes(id);
+        let placing = Gaps::placing(&mut rows)?
+            .unwrap_or(Placing { version: 0, mailboxes: picked.iter().copied().collect() });
+        // All mailboxes together make up for downtime, so none may have left the list.
+        let has_gap = journal.root.chain == 0
+            || !gaps.is_only_downtime()
+            || placing.mailboxes.iter().any(|key| !picked.contains(key));
+        let mut slip = Slip::default();
+        // What a slip says cannot be taken back, and an old relay that still runs may yet get a gap.
+        if self.is_final && self.layout.awaited().any(|key| key == self.key) {
+            let listed = Listed { placing, has_moved: false };
+            let device = Some(gaps.to_tell().device);
+            slip = Slip::of_founding(device, Some(listed), passes::kept(&mut rows)?);
+            // A spare or a former mailbox never had all.
+            if !has_gap && picked.contains(&self.key) {
+                slip.vouch(&picked, |key| key == self.key);
+            }
         }
-    }
-
-    /// Commits `work`, which must do no harm if it is repeated.
-    fn step<T>(
-        &self,
-        id: JournalId,
-        now: Time,
-        mut work: impl FnMut(&mut Mailbox, &mut Replica) -> Result<T>,
-    ) -> Result<T> {
-        // An import has one time throughout, so no rest would ever end.
-        let mut work = |mailbox: &mut Mailbox, replica: &mut Replica| {
-            mailbox.checkout()?.end_streak();
-            work(mailbox, replica)
-        };
-        let mut tries = (0..TRIES).map(|_| self.transact(id, now, &mut work).transpose());
-        tries.find_map(|done| done).unwrap_or_else(|| Err(later("its cell takes no commit")))
+        let pages = MailboxPages::new((&journal, &mut rows), encoded(&slip))?;
+        let tails = Tails::new((&journal, &mut rows))?;
+        Ok(OldMailbox { journal, rows, pages, tails, has_gap })
     }
 }
 
-impl Import<'_> {
-    fn run(mut self) -> Result<Imported> {
-        let (id, key, digest) = (self.journal.id, self.from.key, self.journal.digest());
-        let is_known = self.journal.root.chain == 0
-            || self.service.step(id, self.now, |_, Replica { rows, .. }| {
-                let Record { sources, relays, .. } = Record::load(rows)?;
-                Ok(sources.get(&key) == Some(&digest)
-                    && self.from.is_earlier == relays.earlier.contains(&key))
-            })?;
-        if is_known {
-            return Ok(Imported::Known);
+impl OldMailbox {
+    /// Whether it was out of date on the old relay, and so stays that until its guardians have filled it.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
+    }
+
+    /// Its journal.
+    pub fn id(&self) -> JournalId {
+        self.journal.id
+    }
+
+    /// The objects in which its pages place bodies.
+    pub fn objects(&mut self) -> Result<Vec<ObjectName>> {
+        named_objects(&self.journal, &mut self.rows)
+    }
+
+    /// There is none after the [last](Page::is_last).
+    pub fn next_page(&mut self) -> Result<Option<Page>> {
+        let Self { journal, rows, pages, tails, .. } = self;
+        if pages.has_given_facts()
+            && let Some(messages) = tails.next_messages(rows)?
+        {
+            return Ok(Some(pages.more_facts(journal.id, messages)));
         }
-        self.from.mailboxes.bring_all_back(&mut self.journal, &mut self.rows)?;
-        let mut heads = self.journal.tips();
-        let imported = if self.copy()? {
-            Imported::Copied
-        } else {
-            heads.extend(forgetting::still_forgotten(&self.journal, &mut self.rows)?);
-            heads.extend(self.merge()?);
-            Imported::Merged
-        };
-        Ok(if self.finish(&heads)? { imported } else { Imported::Incomplete })
-    }
-
-    /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`, with their bodies.
-    fn finish(&self, heads: &[Head]) -> Result<bool> {
-        let (&Self { service, from, now, .. }, id) = (self, self.journal.id);
-        let picked = from.picked(id);
-        // A spare or a former mailbox never had all, and its gaps say nothing of the others.
-        let is_picked = picked.iter().any(|relay| relay.key == from.key);
-
-        service.step(id, now, |mailbox, Replica { journal, rows, .. }| {
-            if journal.root.chain == 0 {
-                return Err(later("the service has forgotten it meanwhile"));
-            }
-            let is_whole = journal.root.chain >= self.journal.root.chain
-                && (journal.epoch.has_ended() || journal.not_held(rows, heads)?.is_empty());
-            let mut gaps = Gaps::load(rows, service, mailbox.as_read()?, now)?;
-            let mut record = Record::load(rows)?;
-            if is_picked && gaps.take_over(rows, &self.gaps)? {
-                record.awaits_since = None;
-            }
-            if is_whole {
-                gaps.succeed(rows, &self.gaps, now)?;
-            } else {
-                gaps.begin(rows, Gap::Missed, now)?;
-                record.awaits_since = None;
-            }
-            for seen in Record::take_stamps(rows, from.key)? {
-                if !gaps.accounts_for(rows, seen)? {
-                    gaps.lose(rows, Some(seen), now)?;
-                }
-            }
-            if from.is_earlier {
-                gaps.begin(rows, Gap::Lost, now)?;
-                record.relays.earlier.insert(from.key);
-            } else {
-                record.relays.earlier.remove(&from.key);
-            }
-            record.sources.insert(from.key, self.journal.digest());
-            record.relays.picked.extend(picked.iter().map(|relay| relay.key));
-            let mut awaited = record.relays.picked.union(&record.relays.missed);
-            if awaited.all(|key| record.has_all_of(key))
-                && let Some(since) = record.awaits_since.take()
-            {
-                gaps.end_missed(rows, since)?;
-            }
-            let lacks_bodies = want_lacked(journal, rows)?;
-            record.save(rows).map(|()| is_whole && !lacks_bodies)
-        })
+        Ok(pages.next((journal, rows))?.map(|page| page.requiring(tails.heads())))
     }
 }
 
-/// What follows any intake. A seat that has ended goes when its phone next asks for its list.
-fn settle(mailbox: &Mailbox, journal: &mut Journal, rows: &mut Rows) -> Result<()> {
-    journal.compact(rows)?;
-    forgetting::take_back_tail(journal, rows)?;
-    journal.news.clear();
-    let seated = journal.epoch.seats().map(|(_, seat)| seat.phone());
-    let named = Vec::from_iter(seated.chain(proposed_phones(journal, rows)?));
-    mailbox.seat(rows, named, true)
+/// The page that bans a journal.
+pub fn ban(id: JournalId) -> Page {
+    let mut slip = Slip::default();
+    // It has no time, so that it is the same each time.
+    slip.ban(Author { site: Site::A, wall_s: 0 });
+    Page::of_slip(id, encode(&slip))
 }
 
-fn later(why: &str) -> Error {
-    DiskError::Unavailable(why.into()).into()
+/// The page that lets phones found a journal's mailbox with no pass.
+pub fn admission(id: JournalId, service: &SigningSecret) -> Page {
+    Page::of_slip(id, encode(&Slip::of_founding(None, None, Some(Pass::issue(id, service)))))
 }
 
-fn no_room() -> Error {
-    let why = "the service is too full for this relay's mailboxes: raise `total_bytes_max`, and import again";
-    Error::Refused(why.into())
+fn encoded(slip: &Slip) -> Vec<u8> {
+    if *slip == Slip::default() { Vec::new() } else { encode(slip) }
 }

@@ -34,8 +34,6 @@ pub(super) struct Effects {
     pub is_urgent: bool,
     pub posts: Vec<Post>,
     words: Vec<Word>,
-    /// The room that it has taken outside the journal.
-    other_bytes: u64,
 }
 
 /// News for one link, which is given the mailbox's digest as the piece of work leaves it.
@@ -132,11 +130,6 @@ impl Mailbox {
     /// Says that what the work in hand says is true only once its changes are committed.
     pub fn await_commit(&mut self) {
         self.effects.is_change = true;
-    }
-
-    /// Says that the work in hand takes this much room, which its journal does not count.
-    pub fn take_room(&mut self, bytes: u64) {
-        self.effects.other_bytes = bytes;
     }
 
     /// Takes a head whose read began at `read_at`, unless it has one.
@@ -344,8 +337,7 @@ impl Mailbox {
             *saved_bytes = Some(bytes_before);
         }
         let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
-        let growth_bytes =
-            journal.total_bytes().saturating_sub(bytes_before) + self.effects.other_bytes;
+        let growth_bytes = journal.total_bytes().saturating_sub(bytes_before);
         self.effects.is_change |= has_changed && !self.effects.is_from_twin;
         if let Some(room) = room.filter(|_| growth_bytes > 0) {
             self.checkout()?.require_held_under(room.held_bytes_max(growth_bytes));

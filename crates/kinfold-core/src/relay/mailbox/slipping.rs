@@ -5,11 +5,10 @@
 use super::{Caller, Mailbox};
 use crate::journal::Journal;
 use crate::layout::Site;
-use crate::relay::Mailboxes;
 use crate::relay::absence::Listing;
-use crate::relay::import::Record;
 use crate::relay::inbox::Prompt;
 use crate::relay::slip::{Author, Listed, Slip, is_recent};
+use crate::relay::{Mailboxes, Membership};
 use crate::rows::Rows;
 use crate::sync::Access;
 use crate::wire::{DeviceUse, Gap, Message, OpenGaps, Stamp, Witness};
@@ -36,6 +35,16 @@ impl<'a> InCell<'a> {
         self.relay.membership().map_or(0, |it| it.layout.generation_of(&id.0))
     }
 
+    /// An old relay that still runs may take saves of a new journal too, and lose them before its import.
+    fn found_new(self, id: JournalId, slip: &mut Slip) {
+        let Some(Membership { layout, .. }) = self.relay.membership() else { return };
+        let is_in = |key| layout.awaited().all(|it| it != key);
+        match layout.old_mailboxes(id) {
+            old if old.iter().copied().all(is_in) => slip.gaps.found(layout.generation_of(&id.0)),
+            old => slip.vouch(&old, is_in),
+        }
+    }
+
     /// The slip under the present layout. A new generation opens its gap without a write.
     pub(super) fn slip(self, id: JournalId, rows: &mut Rows) -> Result<Slip> {
         let mut slip = Slip::load(rows)?;
@@ -47,11 +56,12 @@ impl<'a> InCell<'a> {
     fn follow_lists(self, id: JournalId, slip: &mut Slip) {
         let before = slip.listed.as_ref();
         let kept = before.map_or(0, |it| it.placing.version);
-        if self.relay.listing_number() <= kept {
+        // An import may yet bring the list that the old relay has taken into account.
+        if self.relay.listing_number() <= kept || (before.is_none() && self.relay.awaits_imports())
+        {
             return;
         }
-        let listing =
-            self.relay.listing(id, (kept, before.map(|it| &it.placing)), &Record::default());
+        let listing = self.relay.listing(id, (kept, before.map(|it| &it.placing)));
         let Some(listing) = listing else { return };
         let was_away =
             before.is_some_and(|it| it.has_moved) || listing.had_moved || listing.has_missed_first;
@@ -84,7 +94,7 @@ impl Mailbox {
     ) -> Result<()> {
         let (id, is_old, is_doubted) = (self.id, self.is_old, caller.is_doubted(self.id));
         let pass = self.pass.as_deref().copied().filter(|it| cell.relay.passes.is_operators(it));
-        let listed = cell.relay.listing(id, (0, None), &Record::default()).and_then(listed);
+        let listed = cell.relay.listing(id, (0, None)).and_then(listed);
         let found = |slip: &mut Slip| {
             let device = (!is_old).then_some(DeviceUse::Seen);
             slip.merge(Slip::of_founding(device, listed, pass));
@@ -92,7 +102,7 @@ impl Mailbox {
                 // It is lost for want of a founding, unless the twin that is away brings the first one.
                 true if is_doubted => {}
                 true => slip.gaps.open(Gap::Lost, cell.author()),
-                false => slip.gaps.found(cell.generation_of(id)),
+                false => cell.found_new(id, slip),
             }
         };
         let slip = self.change_slip(rows, cell, found)?;

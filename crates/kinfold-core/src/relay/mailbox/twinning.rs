@@ -363,7 +363,7 @@ fn read_goods(mut bytes: &[u8]) -> (Vec<Message>, bool) {
 }
 
 /// Whether it is well formed, and its bodies that are away lie in one object, in order.
-fn is_sound(run: &Run) -> bool {
+pub(in crate::relay) fn is_sound(run: &Run) -> bool {
     let away = Vec::from_iter(run.bodies.iter().filter_map(FactBody::away));
     run.is_well_formed()
         && away.iter().all(|it| u64::from(it.at) + u64::from(it.bytes) <= OBJECT_BYTES_MAX as u64)

@@ -339,7 +339,7 @@ pub(super) fn read_whole(
     }
 }
 
-fn await_delivery<T: Send + 'static>(ask: impl FnOnce(Delivery<T>)) -> Result<T, Miss> {
+pub(super) fn await_delivery<T: Send + 'static>(ask: impl FnOnce(Delivery<T>)) -> Result<T, Miss> {
     let (deliver, delivered) = mpsc::channel();
     ask(Box::new(move |answer| _ = deliver.send(answer)));
     delivered.recv().unwrap_or(Err(Miss::OutOfReach))

@@ -96,7 +96,7 @@ impl Ledger {
         self.named.get(name).is_some_and(|note| note.is_lost)
     }
 
-    /// Whether the bucket lacks the object. One with no note was in an imported relay's.
+    /// Whether the bucket lacks the object. One with no note was in that of a relay which 0.9.0 has imported.
     pub fn lacks(&self, name: &ObjectName) -> bool {
         self.is_lost(name) || !self.has(name)
     }
@@ -231,6 +231,15 @@ impl Ledger {
         self.reviewed = thin.is_empty().then(|| shape(journal));
         Ok((is_abandoned || has_removed, thin))
     }
+}
+
+/// The objects that a mailbox's rows name. It reads no facts of one that has never had a note.
+pub(in crate::relay) fn named_objects(
+    journal: &Journal,
+    rows: &mut Rows,
+) -> Result<Vec<ObjectName>> {
+    let has_notes = rows.first_bytes(&row(), &row().next())?.is_some();
+    Ok(if has_notes { journal.objects(rows)?.into_keys().collect() } else { Vec::new() })
 }
 
 /// A clock that is set to before 1970 stands still at 0.

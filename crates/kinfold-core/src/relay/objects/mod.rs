@@ -4,6 +4,7 @@
 //! No lock or commit ever waits for the bucket.
 
 mod borrowing;
+mod copying;
 mod haul;
 mod ledger;
 mod queue;
@@ -20,11 +21,13 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use self::haul::{Haul, read_whole};
+pub use self::copying::copy_objects;
+use self::haul::Haul;
 use self::ledger::Ledger;
+pub(super) use self::ledger::named_objects;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
-pub(super) use self::refill::{Refill, lacked, take_lacked, want_lacked};
+pub(super) use self::refill::Refill;
 pub(super) use self::unheld::{Spot, forget_aside, set_aside_from, still_aside};
 pub(super) use self::upload::{Arrival, Needs, Upload};
 use self::warrants::Patrol;
@@ -33,7 +36,7 @@ use super::{Mailboxes, lock};
 use crate::journal::Journal;
 pub use crate::journal::{Miss, ObjectName};
 use crate::rows::Rows;
-use crate::{DiskError, Error, JournalId, Result, Time};
+use crate::{JournalId, Result, Time};
 
 /// Takes a [`Bucket`]'s answer, on any thread.
 pub type Delivery<T = Vec<u8>> = Box<dyn FnOnce(Result<T, Miss>) + Send>;
@@ -195,29 +198,6 @@ impl Mailboxes {
     pub fn run_haul_for(&self, id: JournalId, clock: &dyn Fn() -> Time) -> Result<()> {
         let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(()) };
         Haul { relay: self, bucket: &**bucket, id, clock }.run(&mut Chore::quiet()).map(drop)
-    }
-
-    /// Puts all bodies that the bucket still has back into rows that will not be committed.
-    pub(super) fn bring_all_back(&self, journal: &mut Journal, rows: &mut Rows) -> Result<()> {
-        for (name, usage) in journal.objects(rows)? {
-            let why = "the relay has values in a bucket, but its settings have no `[bucket]`";
-            let (bucket, _) =
-                self.objects.bucket.get().ok_or_else(|| Error::Invalid(why.into()))?;
-            let down = |_| {
-                let object = format!("{}/{}", journal.id, hex::encode(name));
-                DiskError::Unavailable(format!(
-                    "the relay's bucket is out of reach, or its object {object} is damaged"
-                ))
-            };
-            let bytes = read_whole(&**bucket, journal.id, name).map_err(down)?;
-            journal.bring_back_to_tails(rows, (name, &bytes))?;
-            for (branch, span) in usage.spans {
-                let log = journal.root.branches[branch].tip.log;
-                journal.bring_back(rows, (log, span), |_, away| away.find_in(&bytes, 0))?;
-            }
-        }
-        journal.tally(rows);
-        journal.save(rows)
     }
 
     /// How many mailboxes wait for a haul, or have one.

@@ -170,13 +170,6 @@ pub(in crate::relay) fn lacked(
     Ok(spans.map(|(branch, span)| (journal.root.branches[branch].tip.log, span)).collect())
 }
 
-/// Has members asked for those, also with no bucket and so no haul. Says whether there are any.
-pub(in crate::relay) fn want_lacked(journal: &Journal, rows: &mut Rows) -> Result<bool> {
-    let lacked = lacked_objects(journal, rows)?;
-    want(journal, rows, lacked.iter())?;
-    Refill::is_open(rows)
-}
-
 /// Takes those of them that `run` has. Says whether there were any.
 pub(in crate::relay) fn take_lacked(
     journal: &mut Journal,

@@ -15,8 +15,6 @@ use crate::wire::Stamp;
 
 /// Earlier generations go to the archive.
 const FORMER_MAX: usize = 64;
-/// An import takes over this many, so that those of both old mailboxes fit.
-const TAKEN_MAX: usize = 24;
 /// This many stay in the row that 0.8.0 reads, whose relays may share the store.
 const SHARED_MAX: usize = 8;
 
@@ -53,12 +51,6 @@ impl Lineage {
     pub fn renew(&mut self, seen: Option<Stamp>, run: u64, salt: impl Serialize) {
         self.begin(seen, run, salt);
         self.former.iter_mut().for_each(|it| it.version = !0);
-    }
-
-    /// Begins a generation that has all of this one, and all that an `imported` mailbox had.
-    pub fn succeed(&mut self, imported: &Self, run: u64, salt: impl Serialize) {
-        let former = imported.former.iter().take(TAKEN_MAX).rev().copied();
-        self.begin(former.chain([imported.stamp]), run, salt);
     }
 
     /// Notes that the mailbox has stored something. Returns whether that has begun a generation.

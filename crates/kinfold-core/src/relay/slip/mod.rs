@@ -31,7 +31,9 @@ use super::objects::Spot;
 use crate::ids::encode;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Gap, Stamp};
-use crate::{Hash, Pass, Result};
+use crate::{Hash, Pass, PeerKey, Result};
+
+const FIRST_GENERATION: u64 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Slip {
@@ -49,6 +51,8 @@ pub(super) struct Slip {
     fresh_starts: u64,
     /// How often pending facts have been set aside since nobody has their bodies, and the first body of the last.
     set_aside: (u64, Spot),
+    /// A bit for each of the journal's mailboxes on old relays that has been [vouched](Self::vouch) for. The rest come with any.
+    vouched: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,6 +95,22 @@ impl Slip {
         self.bans = self.bans.max(other.bans);
         self.fresh_starts = self.fresh_starts.max(other.fresh_starts);
         self.set_aside = self.set_aside.max(other.set_aside);
+        self.add_vouched(other.vouched);
+    }
+
+    /// Notes which of the journal's `old_mailboxes` can have no mail that this one lacks. Once that holds for all, the
+    /// mailbox counts as founded.
+    pub fn vouch(&mut self, old_mailboxes: &[PeerKey], is_in: impl Fn(PeerKey) -> bool) {
+        let others = (0..).zip(old_mailboxes).filter(|(_, key)| !is_in(**key));
+        self.add_vouched(others.fold(u8::MAX, |bits, (place, _)| bits & !(1 << place)));
+    }
+
+    fn add_vouched(&mut self, bits: u8) {
+        self.vouched |= bits;
+        if self.vouched == u8::MAX {
+            // A later generation may have lost saves that no old relay has seen.
+            self.gaps.found(FIRST_GENERATION);
+        }
     }
 
     /// What the operator may give a mailbox that has the slip `ours`. It may be of a service that has counted on its
@@ -163,7 +183,7 @@ impl Slip {
     /// The part that must be merged before any goods that come with it. The rest says that the mailbox has been
     /// filled, which is true only once all those goods are in.
     pub fn ahead_of_goods(&self) -> Self {
-        Self { gaps: self.gaps.unfilled(), ..self.clone() }
+        Self { gaps: self.gaps.unfilled(), vouched: 0, ..self.clone() }
     }
 
     pub fn worst_gap(&self) -> Option<Gap> {

@@ -216,7 +216,8 @@ impl Mailboxes {
         let state = self.reviewed_state(twins);
         let damage = state.disk.damaged.get(&id);
         passed.is_doubted
-            || state.restarted_at > passed.came_at
+            || state.restarted_at.max(state.awaited_at) > passed.came_at
+            || self.awaits_imports()
             || damage.is_some_and(|it| it.noted_at > passed.came_at)
     }
 

@@ -43,6 +43,9 @@ impl Mailboxes {
         let mut state = twins.state();
         let mut membership = twins.membership.write().unwrap_or_else(PoisonError::into_inner);
         if layout.is_later_than(&membership.layout) {
+            if membership.layout.awaited().next().is_some() {
+                state.awaited_at = self.tick();
+            }
             membership.layout = layout.clone();
             state.enter(&membership);
             drop(membership);
@@ -55,11 +58,16 @@ impl Mailboxes {
         self.membership().is_some_and(|it| it.custody(&id.0) == Custody::Foreign)
     }
 
-    /// Whether it leads journal `id`, and no other cell may have notes of its objects.
+    /// Whether an old relay may have mail that the cells lack.
+    pub(in crate::relay) fn awaits_imports(&self) -> bool {
+        self.membership().is_some_and(|it| it.layout.awaited().next().is_some())
+    }
+
+    /// Whether it leads journal `id`, and no other cell or old relay may have notes of its objects.
     pub(in crate::relay) fn leads_alone(&self, id: JournalId) -> bool {
         let moves =
             |it: Membership| it.layout.moving().is_some_and(|it| it.has(Partition::of(&id.0)));
-        self.leads(id) && !self.membership().is_some_and(moves)
+        self.leads(id) && !self.membership().is_some_and(moves) && !self.awaits_imports()
     }
 
     /// Forgets some foreign mailboxes. Their objects stay in the bucket, for the cell that has them now.

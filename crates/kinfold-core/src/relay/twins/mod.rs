@@ -118,6 +118,8 @@ struct State {
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
     restarted_at: Tick,
     evicted_at: Tick,
+    /// When it last worked under a layout that awaited an import, unless it still does.
+    awaited_at: Tick,
     /// Whether its disk was full at the last review.
     is_full: bool,
     counts: CellCounts,

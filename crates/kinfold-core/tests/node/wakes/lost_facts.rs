@@ -1,6 +1,6 @@
 //! A mailbox that has let facts go or lost them gets back all that anyone waits for, and waits for nothing else.
 
-use kinfold_core::cluster::{Arrival, MemoryBucket, Service};
+use kinfold_core::cluster::{Arrival, MemoryBucket};
 
 use super::objects::{MISSING, rest, upload, uploaded_bytes, with_bucket, with_photos};
 use super::refills::wipe;
@@ -89,18 +89,6 @@ fn a_mailbox_that_starts_again_amid_a_refill_keeps_what_it_has_confirmed() {
         rest(&mut world);
     }
     meter(&mut world, &ROSTER, false);
-    wake_in_rounds(&mut world, &ROSTER[1..]);
-    assert!(world.settled(SECOND, "later") == [bytes(1, ICON_BYTES)]);
-}
-
-#[test]
-fn an_import_amid_a_refill_takes_the_bodies_of_the_values_that_wait() {
-    let mut world = with_a_confirmed_icon();
-    rest(&mut world);
-    wipe(&mut world, 6);
-    world.wake(&[6]);
-    world.only(&[]);
-    assert_eq!(crate::imports::import(&mut world, &Service::new(1), RELAY), Imported::Copied);
     wake_in_rounds(&mut world, &ROSTER[1..]);
     assert!(world.settled(SECOND, "later") == [bytes(1, ICON_BYTES)]);
 }

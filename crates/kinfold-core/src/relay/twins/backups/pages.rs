@@ -45,6 +45,20 @@ impl Page {
     pub fn is_last(&self) -> bool {
         matches!(self.part, Part::Last { .. })
     }
+
+    /// The only one of a mailbox that has nothing but this slip.
+    pub(in crate::relay) fn of_slip(id: JournalId, slip: Vec<u8>) -> Self {
+        let part = Part::Last { chain: 0, heads: Vec::new() };
+        Self { id, slip: slip.into(), messages: ByteBuf::new(), part }
+    }
+
+    /// If it is the last, the mailbox is whole only with these heads too.
+    pub(in crate::relay) fn requiring(mut self, more: &[Head]) -> Self {
+        if let Part::Last { heads, .. } = &mut self.part {
+            heads.extend(more);
+        }
+        self
+    }
 }
 
 impl MailboxPages {
@@ -56,6 +70,16 @@ impl MailboxPages {
         let first = if journal.root.chain == 0 { Part::Statements } else { Part::Facts };
         let pages = Pages::new(&mut all, (journal, rows))?;
         Ok(Self { pages, slip: slip.into(), next: Some(first) })
+    }
+
+    /// Whether only statements are still to come.
+    pub fn has_given_facts(&self) -> bool {
+        self.next == Some(Part::Statements)
+    }
+
+    /// A page of facts that are not the journal's own.
+    pub fn more_facts(&self, id: JournalId, messages: Vec<u8>) -> Page {
+        Page { id, slip: self.slip.clone(), messages: messages.into(), part: Part::Facts }
     }
 
     pub fn next(&mut self, (journal, rows): (&Journal, &mut Rows)) -> Result<Option<Page>> {

@@ -21,6 +21,9 @@ impl Mailboxes {
         if self.lacks_disk_room() {
             return refuse("the disks of its cell are full");
         }
+        if source == Source::Import && self.used_bytes() >= self.limits.total_bytes_max {
+            return refuse("its cell is full: raise `total_bytes_max`, or add a cell");
+        }
         let (mut incomplete, mut records) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry {
@@ -69,6 +72,8 @@ impl Mailboxes {
         };
         match mailbox.look(self, now, holds_all)?.filter(|_| fate != Fate::Dropped) {
             None => failure(),
+            // The import does not vouch for it, and may do so once another old relay has brought what it lacks.
+            Some(false) if source == Source::Import && page.is_last() => Ok(false),
             Some(false) => mailbox.open_lost_gap(self, now).map(|()| false),
             Some(true) if source == Source::Import && page.is_last() => {
                 let goods = Goods { messages: &[], slip: &slip };

@@ -10,7 +10,7 @@ use crate::relay::slip::{Author, Slip};
 const ALL: Request = Request::List(JournalId([0; 32]), JournalId([u8::MAX; 32]));
 
 impl Trio {
-    fn clerk(&mut self, site: Site, request: Request) -> Clerk {
+    pub(super) fn clerk(&mut self, site: Site, request: Request) -> Clerk {
         let number = self.layout.number();
         Clerk::new(self.relay(site).mailboxes(), (request, number), None)
     }
@@ -37,7 +37,7 @@ impl Trio {
         }
     }
 
-    fn request(&mut self, site: Site, request: Request) -> (Vec<Entry>, Reply) {
+    pub(super) fn request(&mut self, site: Site, request: Request) -> (Vec<Entry>, Reply) {
         let mut clerk = self.clerk(site, request);
         self.answer(&mut clerk)
     }

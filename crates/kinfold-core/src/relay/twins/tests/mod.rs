@@ -6,6 +6,7 @@ mod catching_up;
 mod certainty;
 mod comparisons;
 mod drops;
+mod imports;
 mod new_disks;
 mod objects;
 mod removals;

@@ -1,9 +1,9 @@
 #!/bin/bash
 # After two imports with no fault, a journal that was founded between them is current.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/cell.bash"
 G=(g1 g2 g3 g4 g5); begin() { phone ann "${G[@]}"; found ann "${G[@]}"; }
 [ -z "${CONTROL:-}" ] || begin
-service 1; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; take_over 0; sleep 2
+cell; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; take_over 0; sleep 2
 [ -n "${CONTROL:-}" ] || begin
 need "sync between the imports" "$(syncs ann)" 0
 relay_stop 1; op import r1 "${RELAYS[@]}" --quiet || exit 2; take_over 0 1; sleep 3

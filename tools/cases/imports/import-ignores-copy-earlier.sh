@@ -1,7 +1,7 @@
 #!/bin/bash
 # After `service import --copy earlier`, no sync may succeed without an acknowledged save until a quorum of guardians has woken.
 HERE=$(realpath "$(dirname "$0")"); OLD=$(realpath "${OLD:-$KINFOLD_060}") || exit 2
-source "$(dirname "$0")/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
+source "$(dirname "$0")/../../../known-issues/faults/json.bash"; source "$HERE/cell.bash"
 NEW=$K; [ -z "${CONTROL:-}" ] || OLD=$K   # The control's relays are of this release.
 for i in 0 1; do relay_stop $i; rm -rf r$i/data r$i/relay.key.folder; relay_up $i "$OLD"; done
 K=$OLD; G=(g1 g2 g3 g4 g5); phone ann tablet "${G[@]}"; found ann "${G[@]}"
@@ -15,6 +15,7 @@ for i in 0 1; do relay_stop $i; rm -rf r$i/data; done
 K=$NEW; service 1
 for i in 0 1; do op import backup$i --copy earlier "${RELAYS[@]}" --quiet || { echo "ok   the import refuses"; exit 0; }; done
 take_over 0 1
+for i in 1 3; do op import --lost "${RELAYS[i]%@*}" --quiet || exit 2; done
 code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)
 want "sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no
 exit $BAD

@@ -1,9 +1,9 @@
 #!/bin/bash
 # The import of a relay that has lost a mailbox does not make that journal current: no sync succeeds without an acknowledged save.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
-wake() { for h; do syncs $h 2s >/dev/null; done; }; G=(g1 g2 g3 g4 g5); NEW=$K
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/cell.bash"
+wake() { for h; do syncs $h 2s >/dev/null; done; }; G=(g1 g2 g3 g4 g5)
 begin() { phone ann tablet "${G[@]}"; found ann "${G[@]}"; add_device ann tablet; rounds 4 ann "${G[@]}" tablet; }
-service 1; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; K=$NEW; take_over 0
+cell; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; take_over 0
 # Ann joins between the two imports. Relay 1 is down, so her tablet never gets a stamp from it.
 relay_stop 1; begin
 k ann put note old >/dev/null; rounds 2 ann "${G[@]}" tablet; need "the tablet's note" "$(val tablet note)" old

@@ -1,10 +1,10 @@
 #!/bin/bash
 # An import of an earlier copy does not stand for that relay's later mail: no sync succeeds without an acknowledged save.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/cell.bash"
 G=(g1 g2 g3 g4 g5); phone ann tablet "${G[@]}"; found ann "${G[@]}"; add_device ann tablet; rounds 4 ann "${G[@]}" tablet
 k ann put note old >/dev/null; rounds 2 ann "${G[@]}" tablet; need "the tablet's note" "$(val tablet note)" old
 relay_stop 1; cp -a r1 backup1; relay_up 1; rounds 1 ann "${G[@]}"
-service 1; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; take_over 0
+cell; relay_stop 0; op import r0 "${RELAYS[@]}" --quiet || exit 2; take_over 0
 # The operator loads last night's backup of relay 1, which still runs.
 [ -n "${CONTROL:-}" ] || op import backup1 --copy earlier "${RELAYS[@]}" --quiet || exit 2
 rounds 2 "${G[@]}"

@@ -1,0 +1,125 @@
+//! The backups of a service on PostgreSQL.
+
+use std::fs;
+use std::process::Stdio;
+
+use kinfold_cli::Kind;
+use serde_json::json;
+
+use super::{GUARDIANS, Migration, counts, files};
+use crate::support::succeed;
+
+const FINAL: &str = "backup --copy=final --generations cell0.txt cell1.csv";
+
+fn a_service_comes_across(fixture: &str, cells: usize) -> Migration {
+    let it = Migration::start(fixture, cells);
+    let earlier = it.import("earlier-backup").unwrap();
+    assert_eq!(earlier["awaited"], json!([earlier["key"]]));
+    // Not even a quorum speaks for what the old service may still take.
+    GUARDIANS[..4].iter().for_each(|phone| it.assert_out_of_date(phone));
+
+    let last = it.import(FINAL).unwrap();
+    assert_eq!((&counts(&last)[..5], &last["awaited"]), (&[3, 2, 0, 1, 3][..], &json!([])));
+    assert!(counts(&last)[5] > 0);
+    it.assert_ann_notices_nothing();
+    it.assert_the_others_stay_out();
+    it.assert_recovers_the_photo();
+    it
+}
+
+#[test]
+fn a_service_of_0_8_0_comes_across() {
+    a_service_comes_across("service-0.8.0", 1);
+}
+
+#[test]
+fn a_service_of_0_9_0_comes_across_and_each_cell_owns_its_bucket() {
+    let it = a_service_comes_across("service-0.9.0", 2);
+    let config = format!("--config={}", it.path("cells/relay-0/relay.toml"));
+    it.cells.run("", &["relay", "--mark-bucket", &config]).unwrap();
+    let bucket = files(it.path("bucket").as_ref());
+    let under = |folder: &str| {
+        let all = bucket.iter().filter(|(path, _)| path.to_str().unwrap().contains(folder));
+        Vec::from_iter(all.filter_map(|(_, bytes)| bytes.clone()))
+    };
+    let [marker] = &under("/markers/")[..] else { panic!("{:?}", bucket.keys()) };
+    assert_eq!(String::from_utf8_lossy(marker).lines().count(), 1 + 6);
+    assert_eq!((under("/objects/").len(), under("/warrants/").len()), (1, 0));
+}
+
+#[test]
+fn a_wrong_file_is_refused_with_its_cause_and_changes_nothing() {
+    let it = Migration::start("service-0.9.0", 1);
+    let sound = fs::read(it.path("backup")).unwrap();
+    let flipped = |at: usize| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat();
+    let rows = sound.windows(6).position(|it| it == b"PGCOPY").unwrap();
+    for (bytes, cause) in [
+        (sound[..sound.len() - 1].to_vec(), "cut short"),
+        (sound[..rows + 30].to_vec(), "cut short"),
+        (sound[..10].to_vec(), "cut short"),
+        (flipped(rows + 30), "fails its checksum"),
+        (flipped(rows - 10), "is too long"),
+        (flipped(30), "it is of the service"),
+        (flipped(23), "no release has written"),
+        ([&sound[..], b"\n"].concat(), "the file goes on"),
+        (b"kinfold cells 1\n and so on".to_vec(), "service restore"),
+        (b"-- PostgreSQL database dump".to_vec(), "neither a backup nor"),
+        (Vec::new(), "is empty"),
+    ] {
+        fs::write(it.path("wrong"), bytes).unwrap();
+        it.assert_refused("wrong", Kind::Invalid, cause);
+    }
+    it.assert_refused("backup --copy=final", Kind::Invalid, "needs `--generations`");
+    it.assert_refused("backup --generations operator", Kind::Invalid, "operator: ");
+    let status = it.await_whole();
+    assert_eq!(
+        (&status["layout"], &status["relays"][0]["status"]["mailboxes"]),
+        (&json!(1), &json!(0))
+    );
+}
+
+#[test]
+fn the_wait_ends_only_once_all_is_in_and_no_later_import_vouches() {
+    let it = Migration::start("service-0.9.0", 1);
+    let table = |rows: String| fs::write(it.path("other"), format!("number,generation\r\n{rows}"));
+    let with_other = "backup --copy=final --generations other";
+    table(String::new()).unwrap();
+    it.assert_refused(with_other, Kind::Refused, "3 of the 3 mailboxes");
+    table((0..1024).map(|it| format!("{it},3864527110236418011\r\n")).collect()).unwrap();
+    it.assert_refused(with_other, Kind::Refused, "every mailbox is out of date");
+    fs::rename(it.path("bucket"), it.path("unmounted")).unwrap();
+    fs::create_dir(it.path("bucket")).unwrap();
+    it.assert_refused(FINAL, Kind::Failed, "no marker");
+    fs::rename(it.path("unmounted"), it.path("bucket")).unwrap();
+    it.assert_out_of_date("bo");
+
+    assert_eq!(it.import(&format!("{with_other} --refill")).unwrap()["awaited"], json!([]));
+    it.import(FINAL).unwrap();
+    it.assert_out_of_date("flo");
+    GUARDIANS[..2].iter().for_each(|phone| drop(it.sync(phone)));
+    it.assert_ann_notices_nothing();
+}
+
+/// Only ann's note shows whether an answer has all: a guardian whose wake succeeds must have been given it.
+#[test]
+fn no_wake_succeeds_too_early_whenever_the_command_and_a_relay_are_killed() {
+    let mut it = Migration::start("service-0.9.0", 1);
+    it.import("earlier-backup").unwrap();
+    let is_done = |turn: u32| {
+        let mut import = it.cells.command("");
+        let mut import = import.args(it.import_words(FINAL)).stderr(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(20 << turn));
+        let name = format!("relay-{}", turn % 3);
+        import.kill().and_then(|()| import.wait()).unwrap();
+        it.cells.kill(&name).and_then(|()| it.cells.start(&name)).unwrap();
+        let is_awaited = it.await_whole()["awaited"] != json!([]);
+        assert_eq!(it.sync("ed").is_err(), is_awaited);
+        !is_awaited
+    };
+    assert!((0..12).any(is_done));
+    succeed(it.cells.command("").args(it.import_words(FINAL)));
+    for phone in ["bo", "cy", "ann"] {
+        it.sync(phone).unwrap();
+    }
+    assert_eq!(it.phones.run("ann", &["get", "note"]).unwrap()["version"]["state"], "acknowledged");
+}

@@ -1,0 +1,113 @@
+//! The folders of separate relays.
+
+use std::fs;
+
+use kinfold_cli::Kind;
+use serde_json::json;
+
+use super::{GUARDIANS, Migration, counts, files};
+use crate::support::copy;
+
+/// The relay that has trimmed ann's mailbox, her other one, and the third.
+fn three_relays() -> (Migration, [String; 3]) {
+    let it = Migration::start("relays-0.9.0", 1);
+    let trimming = fs::read_to_string(it.path("trimming")).unwrap();
+    let mut relays = [0, 1, 2].map(|number| format!("relay-{number}"));
+    relays.sort_by_key(|name| (name != trimming.trim(), objects(&it, name).is_empty()));
+    (it, relays)
+}
+
+fn objects(it: &Migration, folder: &str) -> Vec<std::path::PathBuf> {
+    let all = files(it.path(folder).as_ref()).into_iter().filter(|(_, bytes)| bytes.is_some());
+    all.map(|(path, _)| path).filter(|it| it.to_str().unwrap().contains("/objects/")).collect()
+}
+
+fn last(relay: &str) -> String {
+    format!("{relay} --copy=final")
+}
+
+#[test]
+fn three_relays_of_0_9_0_come_across() {
+    let (it, [trimmed, whole, third]) = three_relays();
+    it.assert_refused(&whole, Kind::Invalid, "--copy final");
+    it.assert_refused(&last(&trimmed), Kind::Refused, "import the other old relays first");
+    let reports = [&whole, &trimmed].map(|relay| it.import(&last(relay)).unwrap());
+    assert_eq!(reports[1]["awaited"].as_array().unwrap().len(), 1);
+    it.assert_out_of_date("bo");
+    let report = it.import(&last(&third)).unwrap();
+    assert_eq!(report["awaited"], json!([]));
+    let sum =
+        |place: usize| reports.iter().chain([&report]).map(|it| counts(it)[place]).sum::<u64>();
+    assert_eq!([0, 1, 2, 3, 4].map(sum), [6, 4, 0, 3, 6]);
+    assert!(sum(5) > 0);
+
+    for relay in [trimmed, whole, third] {
+        fs::remove_dir_all(it.path(&format!("{relay}/bucket"))).unwrap();
+    }
+    it.assert_ann_notices_nothing();
+    it.assert_the_others_stay_out();
+    it.assert_recovers_the_photo();
+}
+
+#[test]
+fn a_trimmed_mailbox_whose_partner_is_lost_is_refilled() {
+    let (it, [trimmed, whole, third]) = three_relays();
+    assert_eq!(counts(&it.import(&format!("{} --refill", last(&trimmed))).unwrap())[2], 1);
+    let awaited = it.import(&last(&third)).unwrap()["awaited"].take();
+    fs::remove_dir_all(it.path(&format!("{whole}/data"))).unwrap();
+    let lost = it.import(&format!("--lost={}", awaited[0].as_str().unwrap())).unwrap();
+    assert_eq!(lost["awaited"], json!([]));
+    it.assert_out_of_date("ann");
+    GUARDIANS[..3].iter().for_each(|phone| drop(it.sync(phone)));
+    it.assert_ann_notices_nothing();
+}
+
+#[test]
+fn one_sound_mailbox_does_not_vouch_for_a_partner_that_was_wiped() {
+    let (it, [trimmed, whole, third]) = three_relays();
+    let data = it.path(&format!("{trimmed}/data"));
+    fs::remove_dir_all(&data).unwrap();
+    copy(it.path(&format!("{third}/data")).as_ref(), data.as_ref());
+    [whole, trimmed, third].iter().for_each(|relay| drop(it.import(&last(relay)).unwrap()));
+    it.assert_out_of_date("bo");
+}
+
+#[test]
+fn an_object_that_a_relay_has_lost_is_refilled_by_a_member() {
+    let (it, [trimmed, whole, third]) = three_relays();
+    objects(&it, &whole).iter().for_each(|object| fs::remove_file(object).unwrap());
+    it.assert_refused(&last(&whole), Kind::Refused, "1 of the");
+    it.import(&format!("{} --refill", last(&whole))).unwrap();
+    [trimmed, third].iter().for_each(|relay| drop(it.import(&last(relay)).unwrap()));
+    it.sync("bo").unwrap();
+}
+
+#[test]
+fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
+    let it = Migration::start("relays-0.7.0", 1);
+    it.import("relay-1 --copy=earlier").unwrap();
+    assert_eq!(counts(&it.import(&last("relay-0")).unwrap()), [1, 0, 0, 0, 1, 0]);
+    it.assert_out_of_date("flo");
+    assert_eq!(counts(&it.import(&last("relay-1")).unwrap()), [1, 0, 0, 1, 1, 0]);
+    it.assert_ann_notices_nothing();
+    it.sync("tablet").unwrap();
+    assert_eq!(
+        it.phones.run("tablet", &["get", "photo"]).unwrap()["version"]["state"],
+        "acknowledged"
+    );
+}
+
+#[test]
+fn lone_relays_of_0_5_0_and_0_6_0_come_across_with_a_gap() {
+    let it = Migration::start("relays-0.7.0", 1);
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/../kinfold/tests/formats/fixtures");
+    for release in ["0.5.0", "0.6.0"] {
+        copy(format!("{fixtures}/{release}/relay").as_ref(), it.path(release).as_ref());
+        let key = kinfold::open_key_file(it.path(&format!("{release}/relay.key")).as_ref());
+        it.assert_refused(release, Kind::Invalid, "Give `--relay`");
+        let line =
+            format!("{release} --relay={}@127.0.0.1:1", kinfold::PeerKey(key.unwrap().public()));
+        assert_eq!(counts(&it.import(&line).unwrap()), [1, 1, 0, 0, 0, 0], "{release}");
+    }
+    assert_eq!(it.await_whole()["relays"][0]["status"]["mailboxes"], 2);
+}

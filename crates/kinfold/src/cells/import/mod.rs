@@ -1,0 +1,238 @@
+//! Importing a separate relay, or the backup of a service on PostgreSQL. docs/import.md has the steps.
+
+mod reading;
+mod source;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use kinfold_core::backup::{Entry, Source};
+use kinfold_core::layout::Goal;
+use kinfold_core::{Contact, JournalId, PeerKey};
+use serde::Serialize;
+use tokio::sync::mpsc;
+
+use self::reading::{Found, Reading};
+use self::source::OldSource;
+use super::init::block_on;
+use super::{Description, Giver, Operator};
+use crate::bucket::OpenBucket;
+use crate::{Error, RelayOptions, Result};
+
+/// So many pages, of about 64 KiB each, wait between the readers and the cells.
+const PAGES_MAX: usize = 128;
+
+/// One run of `kinfold service import`.
+#[derive(Clone, Debug, Default)]
+pub struct Import {
+    /// A backup of a service on PostgreSQL, or a stopped relay's settings or folder.
+    pub from: PathBuf,
+    /// For a backup: what each old cell has said of its partitions' generations, after the backup.
+    pub generations: Vec<PathBuf>,
+    /// All relays of the list that phones have used. If it is empty, those that the relay's settings name.
+    pub relays: Vec<Contact>,
+    /// If it is a copy: whether that was made after the old relays last ran. A backup counts as earlier unless this says so.
+    pub is_final_copy: Option<bool>,
+    /// Whether to end the wait though something is [left behind](LeftBehind), which members must then give again.
+    pub refill: bool,
+}
+
+/// Why a mailbox has not come across whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LeftBehind {
+    /// It has let go of facts that the cell lacks, so the later ones follow from nothing.
+    Trimmed,
+    /// Part of it cannot be read.
+    Damaged,
+    /// One of its objects is in neither the old relay's bucket nor the service's.
+    LostObject,
+    /// No file gives its partition's generation.
+    UnknownGeneration,
+}
+
+/// What an import tells the operator while it runs.
+#[derive(Clone, Copy, Debug)]
+pub enum ImportNews<'a> {
+    /// How far it is, or what it waits for.
+    Progress(&'a str),
+    /// This mailbox has not come across whole.
+    LeftBehind(JournalId, LeftBehind),
+}
+
+/// What an import has done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Imported {
+    /// The key of the old relay or service.
+    pub key: PeerKey,
+    /// All that it had.
+    pub mailboxes: u64,
+    /// Those that had a gap, and so need a quorum of their guardians.
+    pub out_of_date: u64,
+    /// Those that have not come across whole.
+    pub left_behind: u64,
+    /// Only a final import brings bans, admissions and push records.
+    pub bans: u64,
+    /// The journals that need no pass.
+    pub admissions: u64,
+    /// The phones' push records.
+    pub push_records: u64,
+    /// What was sent to the cells, without objects.
+    pub bytes: u64,
+    /// The old relays that the service still awaits.
+    pub awaited: Vec<PeerKey>,
+}
+
+impl Import {
+    /// `config` is the service's description, or the settings of one of its relays. The old files are only read.
+    /// If this is cut short, call it again. It blocks, so do not call it from a task.
+    pub fn run(&self, config: &Path, mut tell: impl FnMut(ImportNews) + Send) -> Result<Imported> {
+        let mut operator = Operator::of_cells(config)?;
+        operator.layout_key()?;
+        let service = operator.layout.service();
+        let bucket = match Description::is_in(config)? {
+            true => Description::load(config)?.bucket(config)?,
+            false => RelayOptions::load(config)?.bucket,
+        };
+        let bucket = bucket.map(|it| OpenBucket::new(&it, service)).transpose()?;
+        let source = OldSource::open(self, service, &mut |it| tell(ImportNews::Progress(it)))?;
+        let (key, is_final) = (source.key, source.is_final);
+
+        let mut progress = |what: &str| tell(ImportNews::Progress(what));
+        block_on(|| operator.await_imports((&source.relays, source.bytes), &mut progress))?;
+        let is_final = is_final && operator.layout.awaited().any(|it| it == key);
+        let reading = Reading {
+            source,
+            operator: &operator,
+            bucket: bucket.as_ref().map(|it| &it.client),
+            is_final,
+            refill: self.refill,
+        };
+        let mut imported = Imported { key, ..Imported::default() };
+        let (found, finds) = mpsc::channel(PAGES_MAX);
+        std::thread::scope(|scope| {
+            reading.start(scope, found);
+            block_on(|| async {
+                let giver = operator.giver(Source::Import).await?;
+                imported.give_all((giver, finds), &|| reading.percent(), &mut tell).await
+            })
+        })?;
+        let is_backup = reading.source.is_backup();
+        drop(reading);
+        if is_final {
+            self.require_all(&imported, is_backup)?;
+            let progress = |what: &str| tell(ImportNews::Progress(what));
+            block_on(|| operator.stop_awaiting(key, progress))?;
+        }
+        Ok(Imported { awaited: operator.layout.awaited().collect(), ..imported })
+    }
+
+    /// No later import vouches for a mailbox, so the wait must not end by mistake.
+    fn require_all(&self, imported: &Imported, is_backup: bool) -> Result<()> {
+        let Imported { mailboxes, out_of_date, left_behind, .. } = *imported;
+        let why = if left_behind > 0 {
+            format!(
+                "{left_behind} of the {mailboxes} mailboxes have not come across whole. Mend that, or import the other old relays first"
+            )
+        } else if is_backup && mailboxes > 0 && out_of_date == mailboxes {
+            "every mailbox is out of date. Check that the generations are those of this service"
+                .into()
+        } else {
+            return Ok(());
+        };
+        let advice =
+            "Then run this again. With `--refill` it ends anyway, and members fill those mailboxes";
+        if self.refill { Ok(()) } else { Err(Error::Refused(format!("{why}. {advice}"))) }
+    }
+}
+
+impl Imported {
+    async fn give_all(
+        &mut self,
+        (mut giver, mut finds): (Giver, mpsc::Receiver<Result<Found>>),
+        percent: &(dyn Fn() -> u64 + Sync),
+        tell: &mut impl FnMut(ImportNews),
+    ) -> Result<()> {
+        // A mailbox counts once, though it may have several faults.
+        let mut left_behind = BTreeSet::new();
+        let mut leave = |id, why, tell: &mut dyn FnMut(ImportNews)| {
+            left_behind.insert(id).then(|| tell(ImportNews::LeftBehind(id, why)));
+        };
+        while let Some(found) = finds.recv().await {
+            let entry = match found? {
+                Found::Entry(entry) => entry,
+                Found::Ban(page) => {
+                    self.bans += 1;
+                    Entry::Page(page)
+                }
+                Found::Admission(page) => {
+                    self.admissions += 1;
+                    Entry::Page(page)
+                }
+                Found::Mailbox(id, outcome) => {
+                    self.mailboxes += 1;
+                    match outcome {
+                        Ok(has_gap) => self.out_of_date += u64::from(has_gap),
+                        Err(why) => leave(id, why, tell),
+                    }
+                    let (percent, megabytes) = (percent(), giver.tally().bytes / 1_000_000);
+                    let mailboxes = self.mailboxes;
+                    tell(ImportNews::Progress(&format!(
+                        "Importing: {percent}%, with {mailboxes} mailboxes and {megabytes} MB."
+                    )));
+                    continue;
+                }
+            };
+            giver
+                .give(entry)
+                .await?
+                .into_iter()
+                .for_each(|id| leave(id, LeftBehind::Trimmed, tell));
+        }
+        giver.flush().await?.into_iter().for_each(|id| leave(id, LeftBehind::Trimmed, tell));
+        (self.push_records, self.bytes) = (giver.tally().push_records, giver.tally().bytes);
+        self.left_behind = left_behind.len() as u64;
+        Ok(())
+    }
+}
+
+impl Operator {
+    /// The same as [`load`](Self::load), but other settings are an error.
+    pub fn of_cells(path: &Path) -> Result<Self> {
+        let why = || format!("{} is not of a service of cells", path.display());
+        Self::load(path)?.ok_or_else(|| Error::Invalid(why()))
+    }
+
+    /// Ends the wait for one old relay. Each mailbox for which its import has not vouched keeps a `Lost` gap.
+    pub async fn stop_awaiting(&mut self, key: PeerKey, progress: impl FnMut(&str)) -> Result<()> {
+        self.follow(&self.status().await);
+        self.layout = self.carry_out(Goal::StopAwaiting(key), progress).await?;
+        Ok(())
+    }
+
+    /// It takes no lock if the layout names them all, so it needs no site that is down.
+    async fn await_imports(
+        &mut self,
+        (keys, bytes): (&BTreeSet<PeerKey>, u64),
+        progress: impl FnMut(&str),
+    ) -> Result<()> {
+        let reports = self.status().await;
+        self.follow(&reports);
+        // The cells may have much of it already, so this refuses only what would not fit if they were empty.
+        let room_of = |cell| {
+            let own = reports.iter().filter(|it| it.cell == Some(cell));
+            own.filter_map(|it| Some(it.status.as_ref()?.held_bytes_max)).min().unwrap_or(u64::MAX)
+        };
+        let room = self.layout.busy_cells().into_iter().map(room_of).fold(0, u64::saturating_add);
+        if bytes > room {
+            return Err(Error::Refused(format!(
+                "the old mailboxes take {bytes} bytes, and the cells hold {room} at most: raise \
+                 `total_bytes_max`, or add a cell"
+            )));
+        }
+        if keys.iter().any(|key| !self.layout.imports(*key)) {
+            self.layout = self.carry_out(Goal::Await(keys.clone()), progress).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,16 @@
+//! Reading what a service on PostgreSQL has left: the backup of 0.8.0 or 0.9.0, and its partitions' generations.
+//!
+//! | File | Job |
+//! | --- | --- |
+//! | `backup.rs` | The file's records, and the rows of tables in them |
+//! | `partition.rs` | One partition's mailboxes, as a depot that is only read |
+//! | `generations.rs` | The generations, as `psql` prints them |
+
+mod backup;
+#[cfg(feature = "fuzzing")]
+pub(in crate::store) mod fuzzing;
+mod generations;
+mod partition;
+
+pub(crate) use self::backup::{OldBackup, OldPartition};
+pub(crate) use self::generations::Generations;
