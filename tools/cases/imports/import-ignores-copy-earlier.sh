@@ -12,8 +12,8 @@ for i in 0 1; do relay_stop $i; cp -a r$i backup$i; relay_up $i "$OLD"; done
 k ann put note new >/dev/null; rounds 2 ann "${G[@]}"; need "the later save" "$(state ann note)" acknowledged
 # The relays' disks are lost, and the operator imports the backups.
 for i in 0 1; do relay_stop $i; rm -rf r$i/data; done
-K=$NEW; service 1
-for i in 0 1; do op import backup$i --copy earlier "${RELAYS[@]}" --quiet || { echo "ok   the import refuses"; exit 0; }; done
+K=$NEW; cell
+for i in 0 1; do op import backup$i --copy earlier "${RELAYS[@]}" --quiet || exit 2; done
 take_over 0 1
 for i in 1 3; do op import --lost "${RELAYS[i]%@*}" --quiet || exit 2; done
 code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)

@@ -13,7 +13,7 @@ k ann put note new >/dev/null; for h in ann g1 g2 g3 ann; do syncs $h 3s >/dev/n
 relay_up 10
 # Relay 1 is wiped, and runs on. Later it is stopped and imported as the manual says.
 [ -n "${CONTROL:-}" ] || { relay_stop 1; rm -rf r1/data; relay_up 1; sleep 1; }
-relay_stop 1; op import r1 "${RELAYS[@]}" || { echo "ok   the import refuses"; exit 0; }; take_over 0 1; sleep 2
+relay_stop 1; op import r1 "${RELAYS[@]}" || exit 2; take_over 0 1; sleep 2
 code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)
 want "sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no
 exit $BAD

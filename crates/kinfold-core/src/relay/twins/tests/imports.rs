@@ -121,7 +121,7 @@ fn a_save_that_waited_for_a_refill_comes_across_once_the_cell_has_what_it_follow
     let (first, let_go) = save(&people, 0, None, 1);
     let (second, waiting) = save(&people, 0, Some(let_go), 2);
     let (mut trimmed, mut whole) =
-        (old_relay(&people, [first.clone(), second]), old_relay(&people, [first]));
+        (old_relay(&people, [save(&people, 0, None, 1).0, second]), old_relay(&people, [first]));
     let trim = |_: &mut _, Replica { journal, rows, .. }: &mut Replica| {
         let place = journal.find(rows, &let_go)?.unwrap();
         journal.forget_up_to(rows, place).and_then(|()| start_again(journal, rows, 0))

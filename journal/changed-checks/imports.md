@@ -1,0 +1,19 @@
+# Imports go into cells
+
+An import into PostgreSQL is gone, and with it the record in each mailbox that these checks tested.
+
+| Was | Is |
+| --- | --- |
+| `kinfold-core/tests/node/imports.rs` | `relay/twins/tests/imports.rs`, and `kinfold-cli/tests/cli/imports/` on real processes |
+| `tests/service/import.rs` | `tests/cli/imports/relays.rs`, with the same fixture of 0.7.0 and the same folders of 0.5.0 and 0.6.0 |
+| `an_import_amid_a_refill_takes_the_bodies_of_the_values_that_wait` | `a_save_that_waited_for_a_refill_comes_across_once_the_cell_has_what_it_follows` |
+| The import's half of `only_the_first_relay_of_a_service_marks_a_bucket` | The unmounted bucket in `the_wait_ends_only_once_all_is_in_and_no_later_import_vouches` |
+| Nine cases in `tools/cases/operator/` | The same in `tools/cases/imports/`, against a cell. `repeat-import-after-upgrade` is now `repeated-import-revives-mailbox`, and both imports are this release's. |
+| `lift-by-0.8.0-is-banned-again`, `new-cell-forgets-unknown-past` | None. Both were about what 0.8.0 had not noted in PostgreSQL of its own imports. |
+
+Three things were checked and no longer hold:
+
+- A trimmed mailbox was copied row by row. Now it comes across only if the cell has the facts that it had let go.
+- A phone's stamp from an old relay showed that the imported folder had been put back. A cell ignores stamps, so `--copy final` is believed.
+  A phone that misses an acknowledged save still opens a gap.
+- A second relay's import brought a body that the first one's bucket had lost. Now the import holds such a mailbox back, so that the second relay's comes first.
