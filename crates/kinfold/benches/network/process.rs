@@ -75,7 +75,9 @@ pub async fn serve(service: &str) {
     let cap = Some(service.memory_bytes_max);
     setrlimit(Resource::Data, Rlimit { current: cap, maximum: cap }).unwrap();
     if service.is_relay {
-        let mut options = RelayOptions::new(service.home);
+        let settings = service.home.join(kinfold::cells::SETTINGS);
+        let given = settings.exists().then(|| RelayOptions::load(&settings).unwrap());
+        let mut options = given.unwrap_or_else(|| RelayOptions::new(service.home));
         // The default grows with the machine's cores, and the cap does not.
         options.cache_bytes = options.cache_bytes.min(service.memory_bytes_max as usize / 4);
         let options = RelayOptions { listen: service.address, limits: service.limits, ..options };

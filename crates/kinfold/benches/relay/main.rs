@@ -7,6 +7,7 @@
 //!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM [postgres]]]
 //!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [postgres]]]
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM [postgres]
+//!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -16,6 +17,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bare;
+mod cell;
 mod costs;
 mod load;
 #[allow(dead_code, unused_imports)]
@@ -83,19 +85,24 @@ fn main() {
             service => runtime.block_on(bare::serve(service)),
         };
     }
+    let folder = tempfile::tempdir().unwrap();
+    let number = |word: &String| word.parse().expect("a number");
+    let count_or = |usual| arguments.get(1).map_or(usual, number);
+    if arguments.first().is_some_and(|word| word == "cell") {
+        let home = arguments.get(3).map_or(folder.path().into(), PathBuf::from);
+        let bench = Bench { home, cores: Vec::new(), load: Load::new() };
+        return bench.cell(count_or(cell::MAILBOXES), arguments.get(2).map_or(cell::FACTS, number));
+    }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
     // In a brief run the relay and the load may share cores.
     let cores = cores.repeat(size(1, 2 * RELAY_CORES_MAX));
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");
     pin(&cores[RELAY_CORES_MAX..]);
-    let folder = tempfile::tempdir().unwrap();
     let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
     let is_postgres = arguments.get(3).is_some_and(|word| word == "postgres");
     let store = if is_postgres { Store::Postgres } else { Store::Twins };
     let program = arguments.get(2).map(|path| (Path::new(path), store));
-    let number = |word: &String| word.parse().expect("a number");
-    let count_or = |usual| arguments.get(1).map_or(usual, number);
     match arguments.first().map(String::as_str) {
         Some("overload") => bench.overload(arguments[1..].iter().map(number)),
         Some("cores") => bench.one_storm(count_or(1)),
