@@ -1,7 +1,7 @@
 # Trying to break moves and changes of layout
 
 The rules and the code were read for a way to lose a confirmed save or to get a wrong answer. Each guess was then played on the real programs, as separate processes.
-Each find below fails with its trigger and passes without. The fixed ones are in `tools/cases/cells/`, and the others in `known-issues/cases/cells/`.
+Each find below fails with its trigger and passes without. They are in `tools/cases/cells/`.
 
 ## Fixed
 
@@ -21,16 +21,30 @@ The first try removed that file last. A run that was killed just before would th
 **A lost `layout.toml` made a second service** (`lost-layout-makes-second-service`). With the relays' folders moved away, `init` took the folder for that of a killed first run. It signed another layout 1 with new keys for all relays.
 A first run makes those keys before `layout.key`, so that key without them now gives an error.
 
+**A move left the bucket behind** (`move-leaves-bucket-behind`). Only the places of bodies cross, and a relay checked that it shares its bucket with a twin, but not with the former cell.
+
+| Option | Result |
+| --- | --- |
+| Compare the settings, or the buckets' markers | One path can be two folders, and a copy of a bucket has its marker. |
+| Look for the word that two disks have met | Both write that word, so it shows nothing. |
+| The former cell leaves a word that is named after the layout, and each new relay must find it | Taken. The command withdraws the move after 10 s without it, and at once if a new relay has no bucket. A bucket that is down for 10 s just as a new relay restarts also costs the copy. |
+
+**A ban missed its cell, or could not be lifted** (`ban-misses-other-cell`, `moved-ban-is-not-lifted`). Each relay followed a list of its own, passed over other cells' lines, and lifted only what it had listed itself.
+
+| Option | Result |
+| --- | --- |
+| The bans are part of the layout | Each ban would end every phone's link, and need all relays up and the layout's key. |
+| A second signed list that relays pass on | A second lock and a second gossip, for what the slip already merges and moves. |
+| The ban is only the slip's number, and `ban` sends an order to the journal's cell | A loss of all three disks would lift every ban, which the lists had outlasted. |
+| The same, and each relay keeps a copy of the numbers beside its key | Taken. The higher number wins wherever it is found, so no relay has to remember who banned. `wiped-cell-keeps-bans` shows the copy. |
+
+An order whose command has failed may still take effect later, and the error says so. A relay of cells refuses to start with a list of bans, so that no line is passed over in silence.
+
+**A replaced relay named no cause** (`replaced-relay-names-no-cause`). The program dropped the error with which its relay had stopped.
+
 ## Open
 
-| Find | Cause | A cure to try |
-| --- | --- | --- |
-| `move-leaves-bucket-behind` | Only the places of bodies cross. A relay checks that it shares its bucket with a twin, but not with the former cell. | A new relay counts a copy only once its bucket has the former cell's word, if that cell has a bucket. |
-| `ban-misses-other-cell` | A relay passes over the lines of its list that are another cell's. | `ban` refuses those, and names the cell. |
-| `moved-ban-is-not-lifted` | Only a relay that has listed a ban lifts it, and it drops that note with the mailbox. By the code, a replacement does the same. | One list for the whole service, which the operator signs. That cures both. |
-
 A relay that runs does not listen on a new port. So `init` fails until that relay has restarted, and ports must change one relay at a time.
-A replaced relay that is running ends with "the node stopped by itself", and only its next start is sure to name the cause.
 
 ## What held
 

@@ -36,7 +36,21 @@ A twin's objects also no longer count as spared, which would have raised an aler
 The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.01 to 1.02 times their 29.4 MB, where the target is 1.3.
 What is uploaded while the bucket is out of reach is still stored three times.
 
-## A seed that stays open
+## Seed 72
 
-Of `fleet hostile --cells --kind buckets`, seeds 0 to 83 were run, and 72 failed. A relay got a receipt of epoch 4 before commit 4. It then pushed that receipt ahead of the commit,
-though the audit found it on no disk. An object had been lost 10 s before. The cause is not known. The seed has another history without the rules above, and passes there.
+Of `fleet hostile --cells --kind buckets`, seeds 0 to 83 were run, and 72 failed: a relay showed a receipt that no disk had. The lost object 10 s before had no part in it.
+
+1. A guardian had closed epoch 3 for the removal of a device. It then signed a receipt in epoch 4 for that device's large values, which a mailbox keeps ahead of the commit.
+2. Before its next sync, the relay took the commit from a twin. The commit voided the receipt, since epoch 4 lacks that device.
+3. The round ended, and the push of the receipt, which had waited for it, left.
+
+By the code it did no harm, since a receipt counts only once its epoch has begun, and each phone voids it too.
+
+| Option | Verdict |
+| --- | --- |
+| Let the audit excuse it, as it does a vote that a commit has ended | That widens a checker to pass a seed. |
+| Guardians sign no such receipt | Those of 0.9.0 would go on doing so. |
+| Keep the receipt | Digests would differ from those of phones of 0.9.0. |
+| **Such a commit withdraws what waits for the listeners, as a removal does, and they ask again** | Chosen. It costs those phones one question, in that rare case. |
+
+The test is `a_receipt_that_a_commit_has_voided_before_any_sync_is_shown_to_nobody`.

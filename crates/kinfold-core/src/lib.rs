@@ -59,10 +59,12 @@ pub use node::fuzzing;
 pub use node::liar;
 pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
+#[cfg(feature = "puppets")]
+pub use relay::with_new_goods;
 pub use relay::{
-    Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
-    Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts, Forwarder,
-    Front, HeadVersion, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
+    Arrival, BanOrder, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures,
+    Cells, Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts,
+    Forwarder, Front, HeadVersion, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
     ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget,
     PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, StoreDepot, Swap,
     SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use kinfold::cells::Operator;
 use kinfold::{JournalId, Pass, open_key_file};
 use serde_json::json;
 
@@ -68,7 +69,7 @@ pub struct Ban {
     /// The journal's id
     #[arg(value_parser = journal_id)]
     journal: JournalId,
-    /// The relay's settings [default: none, and its files are in HOME/relay]
+    /// The relay's settings, or a service's description [default: none, and its files are in HOME/relay]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// End the ban. The journal's phones then fill its mailbox again
@@ -79,9 +80,18 @@ pub struct Ban {
 impl Ban {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let Self { journal, config, lift } = self;
-        let options = relay::options(config.as_deref(), globals)?;
-        let place = if options.service.is_some() { "service" } else { "relay" };
-        let changed = options.set_banned(journal, !lift)?;
+        let operator = config.as_deref().map(Operator::load).transpose()?.flatten();
+        let (is_service, changed) = match operator {
+            Some(mut operator) => {
+                let runtime = tokio::runtime::Runtime::new()?;
+                (true, runtime.block_on(operator.set_banned(journal, !lift))?)
+            }
+            None => {
+                let options = relay::options(config.as_deref(), globals)?;
+                (options.is_of_service(), options.set_banned(journal, !lift)?)
+            }
+        };
+        let place = if is_service { "service" } else { "relay" };
         let state = match (lift, changed) {
             (false, _) => "is banned from",
             (true, true) => "is no longer banned from",
@@ -89,7 +99,7 @@ impl Ban {
         };
         Ok(Report::new(json!({ "journal": journal, "banned": !lift, "changed": changed }))
             .line(format!("Journal {journal:.12} {state} this {place}."))
-            .hint_if(options.service.is_none(), "Do the same on each other relay."))
+            .hint_if(!is_service, "Do the same on each other relay."))
     }
 }
 

@@ -45,7 +45,12 @@ impl Daemon {
     }
 
     /// Prints `ready`, and returns when the process is told to stop or its node has `stopped`.
-    pub async fn run(&self, output: Output, ready: Report, stopped: impl Future) -> Result<()> {
+    pub async fn run(
+        &self,
+        output: Output,
+        ready: Report,
+        stopped: impl Future<Output = kinfold::Result<()>>,
+    ) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (reading, ended) = tokio::sync::oneshot::channel::<()>();
@@ -58,7 +63,10 @@ impl Daemon {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
-            _ = stopped => return Err(Kind::Failed.because("the node stopped by itself")),
+            ended = stopped => {
+                ended?;
+                return Err(Kind::Failed.because("the node stopped by itself"));
+            }
             _ = ended, if self.until_stdin_ends => {}
         }
         Ok(())
@@ -98,6 +106,7 @@ impl Serve {
                         _ => {}
                     }
                 }
+                host.phone.close().await
             };
             self.daemon.run(globals.output, ready, stopped).await?;
             Ok(host.phone.close().await?)

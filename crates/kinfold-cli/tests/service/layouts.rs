@@ -23,11 +23,11 @@ fn run(rig: &Rig, line: &str) {
     assert!(begin(rig, line).wait().unwrap().success(), "{line}");
 }
 
-fn status(rig: &Rig) -> Value {
+pub fn status(rig: &Rig) -> Value {
     serde_json::from_slice(&service(rig, "status --json").output().unwrap().stdout).unwrap()
 }
 
-fn await_whole(rig: &Rig) {
+pub fn await_whole(rig: &Rig) {
     let is_whole =
         |status: Value| status["cells"].as_object().unwrap().values().all(|it| it == "whole");
     until("the cells to be whole", || is_whole(status(rig)).then_some(()));

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod backups;
+mod bad_twins;
 mod bucket;
 #[allow(dead_code)]
 #[path = "../../../kinfold/tests/sockets/cluster.rs"]
@@ -12,6 +13,7 @@ mod crowd;
 mod drill;
 mod failures;
 mod keys;
+mod later_release;
 mod launcher;
 mod layouts;
 mod pushes;

@@ -14,17 +14,17 @@ use crate::drill::Drill;
 use crate::support::{PROGRAM, Rig, output, until};
 use crate::witness::{PHOTO_BYTES, READER, Witness};
 
-fn cell() -> Rig {
+pub fn cell() -> Rig {
     Rig::start(Plan::of_twins(1, 3))
 }
 
 /// Returns once all three are healthy, so that another may fail.
-fn bring_back(rig: &Rig) {
+pub fn bring_back(rig: &Rig) {
     (0..3).for_each(|site| rig.set_site(site, State::Up).unwrap());
     (0..3).for_each(|relay| rig.await_relay(relay).unwrap());
 }
 
-fn await_sure(rig: &Rig) {
+pub fn await_sure(rig: &Rig) {
     until("all three to be sure", || (rig.total("disk_sure") == 3).then_some(()));
 }
 
@@ -113,6 +113,7 @@ fn all_three_restart() {
     drill.survive("all three are killed and start again", |_| {
         rig.set(&rig.servers(|_| true), State::Down).unwrap();
         bring_back(&rig);
+        await_sure(&rig);
     });
     drill.finish();
 }
@@ -127,6 +128,43 @@ fn an_empty_disk_is_refilled_by_its_twins() {
     });
     // From now on no round can do without the disk that was empty.
     drill.survive("another site dies", |_| rig.set_site(1, State::Down).unwrap());
+    drill.finish();
+}
+
+#[test]
+fn with_a_site_away_and_another_empty_saves_go_on() {
+    let rig = cell();
+    let (mut drill, witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    drill.survive("a site is cut off, and another comes back empty", |crowd| {
+        rig.empty_site(0).and_then(|()| rig.set_site(2, State::Cut)).unwrap();
+        rig.set_site(0, State::Up).unwrap();
+        crowd.await_notes_and_votes();
+        assert_eq!(witness.wake(READER)["caught_up"], false);
+        bring_back(&rig);
+        await_sure(&rig);
+    });
+    drill.finish();
+}
+
+#[test]
+fn with_a_site_away_and_another_restarted_saves_go_on_and_wakes_need_guardians() {
+    let rig = cell();
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    drill.survive("a site is away, and another relay restarts", |crowd| {
+        witness.upload("note", 100);
+        [2, 0].into_iter().for_each(|site| rig.set_site(site, State::Down).unwrap());
+        rig.set_site(0, State::Up).unwrap();
+        crowd.await_notes_and_votes();
+        assert_eq!(witness.wake(READER)["caught_up"], false);
+        std::thread::scope(|scope| {
+            for phone in GUARDIANS {
+                let witness = &witness;
+                scope.spawn(move || witness.catch_up(phone));
+            }
+        });
+        witness.find_uploads();
+        bring_back(&rig);
+    });
     drill.finish();
 }
 
@@ -234,7 +272,7 @@ fn a_site_that_returns_catches_up_and_brings_no_banned_journal_back() {
         until("the ban", || is_refused().then_some(()));
         witness.upload("photo", PHOTO_BYTES);
     });
-    drill.survive("it returns, and the site that has the ban's line dies", |_| {
+    drill.survive("it returns, and the site that took the ban dies", |_| {
         bring_back(&rig);
         await_sure(&rig);
         rig.set_site(0, State::Down).unwrap();

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use kinfold::Contact;
+use kinfold::{Contact, JournalId};
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{Cluster, Lifetime, OWNER};
 use serde_json::Value;
@@ -16,6 +16,7 @@ pub const PHOTO_BYTES: u64 = 1 << 20;
 
 pub struct Witness {
     pub phones: Cluster,
+    service: Contact,
     /// What the service has confirmed, and the reader has yet to find.
     confirmed: Vec<(&'static str, Vec<u8>)>,
 }
@@ -23,17 +24,31 @@ pub struct Witness {
 impl Witness {
     pub fn found(dir: &Path, service: Contact) -> Self {
         let mut phones = Cluster::open(Path::new(PROGRAM), dir, Lifetime::Attached).unwrap();
-        phones.use_service(service);
+        phones.use_service(&service);
         phones.found(0, &[READER]).unwrap();
         phones.run(OWNER, &["put", "note", "first", "--wait"]).unwrap();
         phones.until(READER, &["get", "note"], |_| true).unwrap();
         phones.kill_all().unwrap();
-        Self { phones, confirmed: Vec::new() }
+        Self { phones, service, confirmed: Vec::new() }
     }
 
     /// One whose phones reach only these sites.
     pub fn through(rig: &Rig, sites: &[usize]) -> Self {
         Self::found(&rig.dir.path().join("witness"), rig.contact_through(sites).unwrap())
+    }
+
+    pub fn journal(&self) -> JournalId {
+        self.phones.run(OWNER, &["pass"]).unwrap()["journal"].as_str().unwrap().parse().unwrap()
+    }
+
+    /// From now on her reader reaches only this site.
+    pub fn dial_only(&self, rig: &Rig, site: usize) {
+        let file = self.phones.home(READER).join("phone.toml");
+        let (settings, contact) =
+            (std::fs::read_to_string(&file).unwrap(), self.service.to_string());
+        assert!(settings.contains(&contact));
+        let only = rig.contact_through(&[site]).unwrap().to_string();
+        std::fs::write(file, settings.replace(&contact, &only)).unwrap();
     }
 
     /// Neither a phone with a new save nor one with nothing to send may catch up.

@@ -230,7 +230,7 @@ impl Counters {
             News::Epoch { number, .. } => self.commits_applied += u64::from(*number > 0),
             News::Statement(_) => self.statements_stored += 1,
             News::Facts(_, ids) => self.facts_stored += ids.len() as u64,
-            News::Settled | News::Halted | News::Word(_) => {}
+            News::Settled | News::Halted | News::Voided | News::Word(_) => {}
         }
     }
 

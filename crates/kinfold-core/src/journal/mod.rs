@@ -163,6 +163,8 @@ pub(crate) enum News {
     Facts(Run, Vec<FactId>),
     Settled,
     Halted,
+    /// A commit has voided a statement that was made ahead for its epoch.
+    Voided,
     /// Only in a mailbox.
     Word(Word),
 }
@@ -189,7 +191,7 @@ impl News {
         match self {
             Self::Facts(..) | Self::Settled | Self::Word(_) => true,
             Self::Statement(statement) => matches!(statement.body, Body::Receipt { .. }),
-            Self::Epoch { .. } | Self::Halted => false,
+            Self::Epoch { .. } | Self::Halted | Self::Voided => false,
         }
     }
 

@@ -120,6 +120,7 @@ impl Journal {
                 let fits = !current || self.is_allowed(rows, &self.epoch, &statement)?;
                 kept = fits && self.signer(rows, &self.epoch, &statement)?.is_some();
                 early.extend((kept && current).then_some(statement));
+                self.news.extend((!kept && current).then_some(News::Voided));
             }
             match (kept, self.is_shelved(slot.section)) {
                 (false, _) => rows.delete(&key)?,

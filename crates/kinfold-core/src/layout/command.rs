@@ -45,6 +45,10 @@ pub struct Command {
     settled: Layout,
     phase: Phase,
     since_ms: Option<u64>,
+    /// Since when a relay of a move's new cell has not found a word that the former has left in its bucket.
+    wordless_ms: Option<u64>,
+    /// Why it has withdrawn that move.
+    refusal: Option<Error>,
 }
 
 /// What follows one set of replies.
@@ -87,6 +91,8 @@ impl Command {
             settled,
             phase: Phase::Locking,
             since_ms: None,
+            wordless_ms: None,
+            refusal: None,
         })
     }
 
@@ -147,15 +153,38 @@ impl Command {
             Phase::Noting(change) => self.sign(change).map(|()| Phase::Signed)?,
             Phase::Locked | Phase::Signed => {
                 self.settled = self.layout.clone();
+                self.refusal.take().map_or(Ok(()), Err)?;
                 let (number, plan) = match self.decide(replies, is_late)? {
                     Ok(plan) => (self.next_number(), plan),
+                    Err(Step::Wait(_)) if self.refuses_buckets(replies, now_ms) => {
+                        (self.next_number(), self.layout.with_move(None))
+                    }
                     Err(step) => return Ok(step),
                 };
                 Phase::Noting(Change { follows: self.layout.digest(), number, plan })
             }
         };
-        (self.phase, self.since_ms) = (next, Some(now_ms));
+        (self.phase, self.since_ms, self.wordless_ms) = (next, Some(now_ms), None);
         Ok(Step::Next)
+    }
+
+    /// Whether to withdraw the move, since its new cell could not read the former's large values.
+    fn refuses_buckets(&mut self, replies: &Replies, now_ms: u64) -> bool {
+        let Some(moving) = self.layout.moving() else { return false };
+        let word_of = |post: &Post| Some(replies.get(&post.key)?.has_word);
+        let is_left = self.layout.relays_of(moving.from).any(|it| word_of(it) == Some(Some(true)));
+        let lacks = |post: &&Post| word_of(post).is_some_and(|it| it != Some(true));
+        let post = self.layout.relays_of(moving.to).find(lacks).filter(|_| is_left);
+        self.wordless_ms = post.map(|_| self.wordless_ms.unwrap_or(now_ms));
+        let is_late = self.wordless_ms.is_some_and(|it| it + PATIENCE_MS <= now_ms);
+        self.refusal = post.filter(|it| is_late || word_of(it) == Some(None)).map(|post| {
+            Error::Refused(format!(
+                "{} does not reach the bucket of cell {}, and so could not read its large values. The move is \
+                 withdrawn: give all cells the same bucket",
+                post.name, moving.from
+            ))
+        });
+        self.refusal.is_some()
     }
 
     /// Whether any relay has a later layout or a higher lock. If so, the next request takes account of those.
@@ -316,7 +345,12 @@ fn next_stage(
     let both = layout.relays_of(moving.from).chain(layout.relays_of(moving.to));
     let unsure = Vec::from_iter(both.filter(|it| !is_sure(it)).map(|it| it.name.as_str()));
     let goal = if moving.stage == Stage::HandedOver { Arrival::Arrived } else { Arrival::Copied };
+    let has_word = |post: &Post| replies.get(&post.key)?.has_word;
+    let has_bucket = layout.relays_of(moving.from).any(|post| has_word(post).is_some());
     let lag = |post: &Post| match figures(replies, post).and_then(|it| it.arrival) {
+        Some(_) if has_bucket && has_word(post) != Some(true) => {
+            Some(format!("{} has yet to show that it has the former cell's bucket", post.name))
+        }
         Some(arrival) if arrival == goal => None,
         Some(arrival) => Some(format!("{} {arrival}", post.name)),
         None => Some(format!("{} does not answer", post.name)),

@@ -43,6 +43,9 @@ pub struct Reply {
     pub kept: Kept,
     /// Unless it only forwards.
     pub figures: Option<CellFigures>,
+    /// Whether its bucket has the former cell's word for this layout. It is `None` unless it has a bucket, and is a
+    /// relay of either cell while partitions are being copied.
+    pub has_word: Option<bool>,
 }
 
 impl Kept {

@@ -20,7 +20,7 @@ impl Env {
         self.counters.count(news);
         match news {
             News::Epoch { number: 0, .. } | News::Settled => self.emit(Event::Settled(id)),
-            News::Word(_) => {}
+            News::Word(_) | News::Voided => {}
             News::Halted => self.emit(Event::Halted(id)),
             News::Epoch { number, prior, state } => {
                 if self.own_journal() == Some(id) {

@@ -10,7 +10,7 @@ use crate::{DiskError, JournalId, PeerKey, Store};
 
 /// A phone's record is in the bin of its seats, behind the id of any journal.
 const RECORD_KEY: [u8; 33] = [u8::MAX; 33];
-/// The relay's own note is behind that, in the bin of a key that no phone can prove. Its seats are the relay's bans.
+/// The relay's own note is behind that, in the bin of a key that no phone can prove.
 const NOBODY: PeerKey = PeerKey([u8::MAX; 32]);
 const NOTE_KEY: [u8; 34] = [u8::MAX; 34];
 
@@ -45,20 +45,6 @@ impl Alone {
         self.sync()?;
         self.with_phone(NOBODY, |bin| set(bin, &NOTE_KEY, note))?;
         self.sync()
-    }
-
-    /// The journals that the relay's list of bans had when it last followed that.
-    pub fn listed_bans(&self) -> Result<Vec<JournalId>, DiskError> {
-        let listed = self.seats(NOBODY, JournalId([0; 32]), usize::MAX)?;
-        Ok(listed.into_iter().map(|(id, _)| id).collect())
-    }
-
-    /// Adds to those, or takes from them.
-    pub fn set_listed(&self, ids: &[JournalId], is_listed: bool) -> Result<(), DiskError> {
-        self.with_phone(NOBODY, |bin| {
-            ids.iter().try_for_each(|id| write(bin, &id.0, is_listed.then_some(&[])))?;
-            bin.commit()
-        })
     }
 
     fn opened(&self, id: JournalId, rows: Result<Box<dyn Store>, DiskError>) -> Opened {

@@ -684,12 +684,14 @@ impl Mailbox {
         }
         // A closing may have made a commit, which its sender does not have.
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
+        // What waits for a round may have that statement, which now no disk will ever sync.
+        let has_voided = is_in_cell && news.iter().any(|news| matches!(news, News::Voided));
         for Listener { inbox, reader, clearance, must_ask, .. } in &mut self.listeners {
             let access = reader.access;
             let has_risen = may_change_access && reader.review(journal, rows)?;
             let is_caller = caller.is_some_and(|caller| Arc::ptr_eq(inbox, caller.inbox));
-            *must_ask |= has_risen || (has_committed && is_caller);
-            if is_in_cell && reader.access < access {
+            *must_ask |= has_risen || has_voided || (has_committed && is_caller);
+            if has_voided || (is_in_cell && reader.access < access) {
                 clearance.withdraw();
             }
         }

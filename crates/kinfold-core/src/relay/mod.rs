@@ -7,6 +7,7 @@
 mod absence;
 mod ahead;
 mod alone;
+mod bans;
 mod cache;
 mod cells;
 mod checkout;
@@ -46,6 +47,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+pub use self::bans::BanOrder;
 pub use self::cells::{
     CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap,
     Swapped, Term,
@@ -67,6 +69,8 @@ pub use self::push::{
     PushWays, Waking,
 };
 pub use self::twins::backups;
+#[cfg(feature = "puppets")]
+pub use self::twins::with_new_goods;
 pub use self::twins::{
     Arrival, CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane,
     TwinLink,
@@ -92,6 +96,7 @@ pub struct Mailboxes {
     cache: cache::Cache,
     objects: objects::Objects,
     passes: passes::Passes,
+    ban_numbers: bans::BanNumbers,
     sweep: Mutex<sweep::Sweep>,
     commits: commits::Commits,
     /// Unless it is no relay of a cell.
@@ -172,6 +177,7 @@ impl Mailboxes {
             depot,
             objects: Default::default(),
             passes: Default::default(),
+            ban_numbers: Default::default(),
             sweep: Default::default(),
             commits: Default::default(),
             twins,

@@ -37,8 +37,8 @@ pub(super) struct Passes {
     relays: RwLock<BTreeSet<PeerKey>>,
     /// Those of them that phones no longer pick.
     former: RwLock<Vec<Contact>>,
-    /// Once the relay has been told of them.
-    banned: RwLock<Option<BTreeSet<JournalId>>>,
+    /// Outside a cell.
+    banned: RwLock<BTreeSet<JournalId>>,
 }
 
 impl Mailboxes {
@@ -86,26 +86,13 @@ impl Mailboxes {
     /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes. The
     /// phones that listen for any other that it has refused try again.
     ///
-    /// In a cell, a journal is banned while any of the three lists it.
+    /// A relay of a cell takes [orders](Self::order_ban) instead.
     pub fn ban(&self, journals: BTreeSet<JournalId>, now: Time) -> Result<()> {
         let mut banned = self.passes.banned.write().unwrap_or_else(PoisonError::into_inner);
-        let before = banned.take().unwrap_or_default();
+        let before = std::mem::take(&mut *banned);
         let new = Vec::from_iter(journals.difference(&before).copied());
-        if let Some(twins) = &self.twins {
-            // By its disk it also knows the lines that have gone while it was down.
-            let listed = BTreeSet::from_iter(twins.depot.listed_bans()?);
-            let lifted = Vec::from_iter(listed.difference(&journals).copied());
-            twins.depot.set_listed(&Vec::from_iter(journals.difference(&listed).copied()), true)?;
-            *banned = Some(journals);
-            drop(banned);
-            for id in new.iter().chain(&lifted).copied().filter(|id| !self.is_foreign(*id)) {
-                self.look_into(id, now, |it, replica| it.review_ban(replica, self, now))?;
-                self.locked(id, |mailbox| mailbox.save_or_forget(self, now))?;
-            }
-            return Ok(twins.depot.set_listed(&lifted, false)?);
-        }
         let lifted = Vec::from_iter(before.difference(&journals).copied());
-        *banned = Some(journals);
+        *banned = journals;
         drop(banned);
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
         // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
@@ -126,12 +113,7 @@ impl Mailboxes {
 
 impl Passes {
     pub fn is_banned(&self, id: JournalId) -> bool {
-        self.lists_ban(id) == Some(true)
-    }
-
-    /// Whether the relay's list of bans has the journal, once it has been told of that list.
-    pub fn lists_ban(&self, id: JournalId) -> Option<bool> {
-        read(&self.banned).as_ref().map(|banned| banned.contains(&id))
+        read(&self.banned).contains(&id)
     }
 
     pub fn is_needed_by(&self, id: JournalId) -> bool {

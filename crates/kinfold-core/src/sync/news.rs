@@ -37,7 +37,7 @@ impl Push {
                     push.settles = true;
                     continue;
                 }
-                News::Halted => continue,
+                News::Halted | News::Voided => continue,
                 News::Word(word) => {
                     Message::Word(word).write(&mut push.words);
                     continue;

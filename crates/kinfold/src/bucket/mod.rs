@@ -8,6 +8,7 @@
 //! | `waits/RANDOM` | for how long each warrant has stood |
 //! | `twins/CELL/SITE/RANDOM` | a word; it says that this relay of a cell uses the bucket |
 //! | `twins/met/TAG.TAG/RANDOM` | a word; it says that the disks with these tags have met, and so are of one store |
+//! | `moves/LAYOUT/RANDOM` | a word; it says that the former cell of that layout's move uses the bucket |
 //! | `stamps/TAG/NAME.RUN.COUNT` | nothing that is read; it says how far a store had come under 0.9.0 |
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
@@ -102,6 +103,7 @@ struct Shared {
     marker: Mutex<Option<ObjectMeta>>,
     /// The marker that the bucket had when a twin was found to use it.
     marker_of_cell: Mutex<Option<Path>>,
+    move_word: Mutex<twins::MoveWord>,
     /// Why it is not used for now.
     trouble: Mutex<Option<Trouble>>,
     /// A failure that has yet to be logged.
@@ -153,6 +155,7 @@ impl OpenBucket {
             runtime: runtime.handle().clone(),
             marker: Mutex::default(),
             marker_of_cell: Mutex::default(),
+            move_word: Mutex::default(),
             trouble: Mutex::new(Some(Trouble::Silent)),
             failure: Mutex::default(),
             refused_put: Refusal::default(),

@@ -7,12 +7,41 @@
 use std::collections::BTreeSet;
 
 use hex::FromHex;
+use kinfold_core::layout::{Layout, Stage};
+use kinfold_core::{Bucket, Cell, Hash};
 use object_store::path::Path;
 
 use super::writers::{Tag, tag};
 use super::{Client, Trouble, User};
 
+/// The last layout for which the bucket had a former cell's word, and whether a request is under way.
+#[derive(Default)]
+pub(super) struct MoveWord {
+    found: Option<Hash>,
+    is_asking: bool,
+}
+
 impl Client {
+    /// Only the places of bodies move, so the former cell leaves a word that the new one must find. This never waits:
+    /// it says whether the word is known to be there, and if not, begins to leave it or to look for it.
+    pub fn has_word_of_move(&self, layout: &Layout, cell: Cell) -> Option<bool> {
+        let moving = layout.moving().filter(|it| it.stage == Stage::Copying)?;
+        let (is_former, digest) = (moving.partner_of(cell)? == moving.to, layout.digest());
+        let mut word = self.shared.move_word.lock();
+        if word.found != Some(digest) && !std::mem::replace(&mut word.is_asking, true) {
+            let (client, folder) = (self.clone(), self.path("moves").join(hex::encode(digest.0)));
+            self.shared.runtime.spawn(async move {
+                let is_there = match is_former {
+                    true => client.is_up() && client.put_under(folder, "kinfold\n").await.is_ok(),
+                    false => client.all_under(&folder).await.is_ok_and(|all| !all.is_empty()),
+                };
+                let found = is_there.then_some(digest);
+                *client.shared.move_word.lock() = MoveWord { found, is_asking: false };
+            });
+        }
+        Some(word.found == Some(digest))
+    }
+
     /// On a relay of a cell, fails until a twin has left its word in the bucket that has this `marker`.
     pub(super) async fn require_twin(&self, marker: &Path) -> Result<(), Trouble> {
         let User::Twin(cell, site) = *self.user else { return Ok(()) };

@@ -29,6 +29,8 @@ pub enum Purpose {
     Layout,
     /// An operator sends one request of a backup, a restore or an import.
     Clerk,
+    /// An operator bans a journal or lifts its ban, with the service's key.
+    Ban,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! The relays' own side is in `relay/between/`, and the rules are in the core.
 
 mod backup;
+pub(crate) mod bans;
 mod clerks;
 mod commands;
 mod description;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RelayOptions;
 use super::supervisor::Service;
+use crate::cells::bans;
 use crate::files::{self, cannot};
 use crate::service::{Followed, List, Postgres};
 use crate::{Error, Result, lock_beside};
@@ -33,8 +34,11 @@ pub enum Admission {
 
 impl RelayOptions {
     /// Bans a journal, or lifts its ban, and says whether that changed anything. A relay that runs
-    /// with these options follows within seconds, as do all relays of its service.
+    /// with these options follows within seconds, as do all relays of its service on PostgreSQL.
     pub fn set_banned(&self, journal: JournalId, is_banned: bool) -> Result<bool> {
+        if self.cells.is_some() {
+            return Err(Error::Invalid("a service of cells takes bans from its `Operator`".into()));
+        }
         if let Some(cells) = self.open_cells()? {
             let changes = cells.set_listed(List::Banned, &[journal], is_banned)?;
             self.keep_bans(|id| id == journal, is_banned.then_some(journal));
@@ -129,6 +133,11 @@ impl RelayOptions {
         self.banned_path().with_added_extension("service")
     }
 
+    /// The copy that a relay of a cell keeps of its bans.
+    pub(super) fn ban_numbers_path(&self) -> PathBuf {
+        self.banned_path().with_added_extension("cell")
+    }
+
     fn banned_path(&self) -> PathBuf {
         self.banned_file.clone().unwrap_or_else(|| self.key_file.with_added_extension("banned"))
     }
@@ -180,7 +189,13 @@ impl Admitting {
         if has_files && self.seen.is_none() {
             self.read_bans(options)?;
         }
-        mailboxes.ban(self.banned.clone(), service.clock.now())?;
+        match &options.cells {
+            Some(_) => {
+                let copy = bans::read_copy(&options.ban_numbers_path());
+                mailboxes.recall_bans(copy, service.clock.now())?;
+            }
+            None => mailboxes.ban(self.banned.clone(), service.clock.now())?,
+        }
         self.follow(service, mailboxes)
     }
 
@@ -202,6 +217,7 @@ impl Admitting {
             service.options.copy_bans(|id| banned.covers(id), all);
             return Ok(());
         }
+        bans::write_copy(&service.options.ban_numbers_path(), mailboxes);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
         match read {
@@ -221,6 +237,12 @@ impl Admitting {
             return Ok(false);
         }
         let Listed { journals, fault } = read(&path)?.unwrap_or_default();
+        if options.cells.is_some() && !journals.is_empty() {
+            return Err(Error::Invalid(format!(
+                "a relay of cells follows no list of bans: run `kinfold ban` for each journal in {}, and delete that",
+                path.display()
+            )));
+        }
         match fault {
             Some(error) => tracing::warn!(%error, "keeping the last bans"),
             None => self.banned.clear(),

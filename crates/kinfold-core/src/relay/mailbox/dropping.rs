@@ -6,14 +6,14 @@ use super::slipping::InCell;
 use super::{Mailbox, Replica};
 use crate::journal::Journal;
 use crate::relay::objects::{Spot, set_aside_from};
-use crate::relay::slip::{RuledOut, Slip, noted_ban};
+use crate::relay::slip::{RuledOut, Slip};
 use crate::relay::{Mailboxes, forgetting};
 use crate::rows::Rows;
 use crate::sync::{Access, proposed_phones};
 use crate::{Result, Time};
 
 impl Mailbox {
-    /// Whether this relay's list bans the journal, or a twin's has.
+    /// In a cell the slip says, and otherwise the relay's list.
     pub(super) fn is_banned(
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
@@ -26,7 +26,7 @@ impl Mailbox {
         }
     }
 
-    /// In a cell, brings the slip in line with this relay's list of bans.
+    /// In a cell, brings the slip in line with this relay's copy of the bans.
     pub fn review_ban(
         &mut self,
         Replica { journal, rows, .. }: &mut Replica,
@@ -59,25 +59,37 @@ impl Mailbox {
         Ok(())
     }
 
-    /// A journal is banned while any twin lists it. A twin lifts only a ban that it has listed itself, so one
-    /// whose list lacks the line lifts nothing. Returns whether it is banned.
+    /// Takes an operator's order, in a cell. Returns whether that changes anything.
+    pub fn set_banned(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+        is_banned: bool,
+    ) -> Result<bool> {
+        let Some(cell) = InCell::of(relay, now) else { return Ok(false) };
+        if self.follow_bans((journal, rows), cell)? == is_banned {
+            return Ok(false);
+        }
+        let change = if is_banned { Slip::ban } else { Slip::lift_ban };
+        self.change_goods((journal, rows), cell, |slip| change(slip, cell.author()))?;
+        self.follow_bans((journal, rows), cell).map(|_| true)
+    }
+
+    /// Gives the slip and this relay's copy the higher of their numbers. Returns whether the journal is banned.
     pub(super) fn follow_bans(
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
         cell: InCell,
     ) -> Result<bool> {
-        let slip = Slip::load(rows)?;
-        match cell.relay.passes.lists_ban(self.id) {
-            Some(true) => {
-                self.change_goods((journal, rows), cell, |slip| slip.ban(cell.author()))?;
-                let number = Slip::load(rows)?.bans();
-                noted_ban::set(rows, number).map(|()| true)
-            }
-            Some(false) if slip.is_banned() && noted_ban::get(rows)? == Some(slip.bans()) => {
-                self.change_goods((journal, rows), cell, Slip::lift_ban).map(|()| false)
-            }
-            _ => Ok(slip.is_banned()),
+        let (mut slip, copy) = (Slip::load(rows)?, cell.relay.ban_numbers.of(self.id));
+        if copy > slip.bans() {
+            let has_goods = journal.root.chain > 0;
+            let recall = |slip: &mut Slip| slip.recall_bans(copy, has_goods, cell.author());
+            self.change_goods((journal, rows), cell, recall)?;
+            slip = Slip::load(rows)?;
         }
+        cell.relay.ban_numbers.note(self.id, slip.bans());
+        Ok(slip.is_banned())
     }
 
     /// Drops what the slip now rules out, given what it was `before`.

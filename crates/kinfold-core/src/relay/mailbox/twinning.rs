@@ -70,7 +70,8 @@ pub(in crate::relay) enum Share {
     Last,
 }
 
-/// A listener's leave to be sent what was written for it as a member. A round may yet bring word that it is none.
+/// A listener's leave to be sent what was written for it as a member. A round may yet bring word that it is none,
+/// or a commit that voids some of that.
 #[derive(Clone, Default)]
 pub(in crate::relay) struct Clearance(Arc<AtomicBool>);
 

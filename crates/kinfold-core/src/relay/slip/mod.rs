@@ -8,13 +8,12 @@
 //! | `counts.rs` | Counting events so that no two share a count |
 //! | `gaps.rs` | The gaps that have been opened, and who has filled them |
 //! | `breaks.rs` | The breaks in a recovery's wait |
-//! | `age.rs`, `noted_ban.rs` | What one relay notes beside the slip: since when it knows of a gap, and which ban it has listed |
+//! | `age.rs` | What one relay notes beside the slip: since when it knows of a gap |
 
 mod age;
 mod breaks;
 mod counts;
 mod gaps;
-pub(super) mod noted_ban;
 #[cfg(test)]
 mod tests;
 
@@ -149,8 +148,20 @@ impl Slip {
         }
     }
 
-    pub fn lift_ban(&mut self) {
-        self.bans = self.bans.saturating_add(self.is_banned().into());
+    /// It opens a gap too, since a ban that only a relay's copy has kept may have none.
+    pub fn lift_ban(&mut self, author: Author) {
+        if self.is_banned() {
+            self.bans = self.bans.saturating_add(1);
+            self.gaps.open(Gap::Lost, author);
+        }
+    }
+
+    /// Takes a higher number from a relay's copy. With no goods to drop it opens no gap, since twins may have lifted that ban.
+    pub fn recall_bans(&mut self, number: u64, has_goods: bool, author: Author) {
+        self.bans = self.bans.max(number);
+        if self.is_banned() && has_goods {
+            self.gaps.open(Gap::Lost, author);
+        }
     }
 
     pub fn start_afresh(&mut self, author: Author) {

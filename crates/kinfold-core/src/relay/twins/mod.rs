@@ -25,6 +25,8 @@ mod figures;
 mod fills;
 mod gifts;
 mod inflow;
+#[cfg(feature = "puppets")]
+mod later;
 mod layouts;
 mod link;
 mod memory;
@@ -52,6 +54,8 @@ pub use self::certainty::Certainty;
 pub(super) use self::certainty::Passed;
 pub use self::figures::{CellCounts, CellFigures, TwinFigures};
 pub(super) use self::fills::{Counted, Filler};
+#[cfg(feature = "puppets")]
+pub use self::later::with_new_goods;
 pub use self::link::{TwinEnd, TwinLink};
 pub use self::moves::Arrival;
 use self::moves::Peer;

@@ -75,7 +75,9 @@ impl Context {
         let request: Request = serde_json::from_slice(&reader.next_frame().await?)?;
         let kept = self.change_kept(move |kept| kept.obey(&request)).await?;
         let figures = self.opening.mailboxes.cell_figures(self.service.clock.now());
-        super::tell_operator(reader, &Reply { kept, figures }).await
+        let bucket = self.service.bucket.as_ref().zip(self.between.post.cell);
+        let has_word = bucket.and_then(|(it, cell)| it.client.has_word_of_move(&kept.layout, cell));
+        super::tell_operator(reader, &Reply { kept, figures, has_word }).await
     }
 
     /// Returns once the result is synced, and the relay works under its layout.

@@ -3,6 +3,7 @@
 //! They have a port of their own, on which each relay proves its own key. Whoever proves a key that the layout lacks
 //! is dropped before a byte of theirs is read. Each connection is one task, so none can hold up another.
 
+mod bans;
 mod clerk;
 mod lanes;
 mod layouts;
@@ -211,6 +212,7 @@ impl Context {
             let refusal = || io::Error::other("that key may not come for that");
             match theirs.purpose {
                 Purpose::Status if is_operator => return self.tell_status(theirs, reader).await,
+                Purpose::Ban if is_operator => return self.take_ban(reader).await,
                 Purpose::Command if peer == layout.signer() => return self.obey(reader).await,
                 Purpose::Clerk if is_operator => {
                     return clerk::answer(&self, (theirs, peer == layout.signer()), reader).await;
@@ -239,9 +241,11 @@ impl Context {
         match turn.purpose() {
             Purpose::Twin(lane) => twin::pump(self, (turn, lane), reader).await,
             Purpose::Trunk => trunk::pump(self, (turn, layout), reader).await,
-            Purpose::Status | Purpose::Command | Purpose::Layout | Purpose::Clerk => {
-                Err(io::ErrorKind::Unsupported.into())
-            }
+            Purpose::Status
+            | Purpose::Command
+            | Purpose::Layout
+            | Purpose::Clerk
+            | Purpose::Ban => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 

@@ -21,18 +21,18 @@ fn each_condition_of_dropping_is_needed() {
     for (cause, without) in [
         (Cause::FreshStart, Without::RefusingOlderGoods),
         (Cause::Ban, Without::RefusingOlderGoods),
-        (Cause::Ban, Without::BanningAgain),
-        (Cause::Ban, Without::ListOnDisk),
+        (Cause::Ban, Without::CheckingTheNumber),
         (Cause::LostBody, Without::NamingTheObject),
     ] {
         assert!(!holds(Drops { cause, without, events: 4, ..RULES }));
     }
+    assert!(!holds(Drops { without: Without::Copy, events: 2, has_snapshot: true, ..RULES }));
 }
 
 #[derive(Clone, Copy)]
 struct Drops {
     cause: Cause,
-    /// How often a relay drops the fact, or an operator changes a list.
+    /// How often a relay drops the fact, or an operator gives an order.
     events: u8,
     has_snapshot: bool,
     without: Without,
@@ -55,10 +55,10 @@ enum Without {
     Nothing,
     /// A relay takes no goods from a twin whose slip is out of date.
     RefusingOlderGoods,
-    /// One that lists the journal bans it again when a twin lifts the ban.
-    BanningAgain,
-    /// One that starts knows which lines have gone while it was down.
-    ListOnDisk,
+    /// An order is obeyed only if its round has brought no higher number.
+    CheckingTheNumber,
+    /// A relay that starts takes the number from its copy.
+    Copy,
     /// A lost body sets aside only what lies in that object, and is no fresh start.
     NamingTheObject,
 }
@@ -66,8 +66,9 @@ enum Without {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     relays: [Relay; 3],
-    /// Which relays' lists have the journal. They are not on the disk that is put back.
-    lists: [bool; 3],
+    /// The operator's last order, and whether that is obeyed. He gives it again until it is.
+    is_wanted: bool,
+    is_obeyed: bool,
     snapshot: Snapshot<Relay>,
     events: u8,
 }
@@ -76,7 +77,8 @@ struct State {
 struct Relay {
     slip: Vec<u8>,
     body: Option<Body>,
-    noted_ban: Option<u64>,
+    /// It is not on the disk that is put back.
+    copy: u64,
     /// Its slip has been told that the fact, as the first relay has it, must go.
     knows: bool,
 }
@@ -90,8 +92,9 @@ enum Body {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Drop(usize),
-    ChangeList(usize),
-    ChangeListWhileDown(usize),
+    ChangeMind,
+    /// A relay takes the order, and has a round with this twin or with none.
+    Order(usize, Option<usize>),
     /// A slip alone, or with the goods.
     MergeAhead {
         to: usize,
@@ -118,16 +121,7 @@ impl Relay {
             Some(RuledOut::All | RuledOut::Facts) => None,
             Some(RuledOut::Bodies(_)) => self.body.filter(|it| *it == Body::Sound),
         };
-        self.slip = encode(&slip);
-    }
-
-    fn follow_list(&mut self, is_listed: bool, author: Author) {
-        if is_listed {
-            self.change(|slip| slip.ban(author));
-            self.noted_ban = Some(self.slip().bans());
-        } else if self.noted_ban == Some(self.slip().bans()) {
-            self.change(Slip::lift_ban);
-        }
+        (self.slip, self.copy) = (encode(&slip), self.copy.max(slip.bans()));
     }
 }
 
@@ -148,23 +142,23 @@ impl Model for Drops {
         let relays = [0, 1, 2].map(|at| {
             let body =
                 if (self.cause, at) == (Cause::LostBody, 2) { Body::Sound } else { Body::Bad };
-            Relay {
-                slip: encode(&Slip::default()),
-                body: Some(body),
-                noted_ban: None,
-                knows: false,
-            }
+            Relay { slip: encode(&Slip::default()), body: Some(body), copy: 0, knows: false }
         });
-        vec![State { relays, lists: [false; 3], snapshot: Snapshot::Untaken, events: 0 }]
+        vec![State {
+            relays,
+            is_wanted: false,
+            is_obeyed: true,
+            snapshot: Snapshot::Untaken,
+            events: 0,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for at in (0..3).filter(|_| state.events < self.events) {
             match self.cause {
-                Cause::Ban if at < 2 => {
-                    steps.extend([Step::ChangeList(at), Step::ChangeListWhileDown(at)])
+                Cause::Ban => {
+                    steps.extend((at == 0 && state.is_obeyed).then_some(Step::ChangeMind))
                 }
-                Cause::Ban => {}
                 _ => steps
                     .extend((state.relays[at].body == Some(Body::Bad)).then_some(Step::Drop(at))),
             }
@@ -173,6 +167,9 @@ impl Model for Drops {
             pairs()
                 .flat_map(|(to, from)| [Step::MergeAhead { to, from }, Step::Merge { to, from }]),
         );
+        for (at, twin) in pairs().filter(|_| !state.is_obeyed) {
+            steps.extend([Step::Order(at, None), Step::Order(at, Some(twin))]);
+        }
         steps.extend([Step::TakeSnapshot, Step::PutBack].iter().filter(|_| self.has_snapshot));
     }
 
@@ -189,22 +186,25 @@ impl Model for Drops {
                 });
                 (next.relays[at].knows, next.events) = (true, state.events + 1);
             }
-            Step::ChangeList(at) | Step::ChangeListWhileDown(at) => {
-                (next.lists[at], next.events) = (!state.lists[at], state.events + 1);
-                if next.lists[at]
-                    || step == Step::ChangeList(at)
-                    || self.without != Without::ListOnDisk
-                {
-                    next.relays[at].follow_list(next.lists[at], author(at));
+            Step::ChangeMind => {
+                (next.is_wanted, next.is_obeyed) = (!state.is_wanted, false);
+                next.events += 1;
+            }
+            Step::Order(at, twin) => {
+                let change = if state.is_wanted { Slip::ban } else { Slip::lift_ban };
+                next.relays[at].change(|slip| change(slip, author(at)));
+                let number = next.relays[at].slip().bans();
+                if let Some(twin) = twin {
+                    next = self.next_state(&next, Step::Merge { to: twin, from: at })?;
+                    next = self.next_state(&next, Step::Merge { to: at, from: twin })?;
+                    next.is_obeyed = next.relays[at].slip().bans() == number
+                        || self.without == Without::CheckingTheNumber;
                 }
             }
             Step::MergeAhead { to, from } | Step::Merge { to, from } => {
                 let (theirs, ours) = (&state.relays[from], &mut next.relays[to]);
                 ours.change(|slip| slip.merge(theirs.slip().ahead_of_goods()));
                 ours.knows |= theirs.knows;
-                if ours.slip != state.relays[to].slip && self.without != Without::BanningAgain {
-                    ours.follow_list(state.lists[to], author(to));
-                }
                 let is_outdated = ours.slip().rules_out(&theirs.slip()).is_some();
                 if step == (Step::Merge { to, from })
                     && (!is_outdated || self.without == Without::RefusingOlderGoods)
@@ -219,7 +219,10 @@ impl Model for Drops {
             Step::PutBack => {
                 let Snapshot::Of(old) = &state.snapshot else { return None };
                 (next.relays[0], next.snapshot) = (old.clone(), Snapshot::PutBack);
-                next.relays[0].follow_list(state.lists[0], Counting::AsBuilt.author(0, true));
+                let (copy, author) = (state.relays[0].copy, Counting::AsBuilt.author(0, true));
+                if copy > old.copy && self.without != Without::Copy {
+                    next.relays[0].change(|it| it.recall_bans(copy, old.body.is_some(), author));
+                }
             }
         }
         Some(next)
@@ -245,16 +248,10 @@ impl Model for Drops {
                         || bodies.all(|it| it.is_some())
                 },
             ),
-            // A relay whose disk was put back may have forgotten that it has listed the journal.
-            Property::always(
-                "it ends banned just if a list has it",
-                |model: &Self, state: &State| {
-                    let (is_banned, is_listed) =
-                        (state.relays[0].slip().is_banned(), state.lists.contains(&true));
-                    let is_forgotten = is_banned && state.snapshot == Snapshot::PutBack;
-                    is_banned == is_listed || is_forgotten || !model.is_calm(state)
-                },
-            ),
+            Property::always("it ends as the last order says", |model: &Self, state: &State| {
+                let is_banned = state.relays[0].slip().is_banned();
+                is_banned == state.is_wanted || !state.is_obeyed || !model.is_calm(state)
+            }),
         ]
     }
 }

@@ -79,7 +79,7 @@ fn slips() -> impl Strategy<Value = Vec<Slip>> {
                     slip.pass.get_or_insert(Pass::issue(JournalId::default(), &secret));
                 }
                 Change::Ban => slip.ban(author),
-                Change::LiftBan => slip.lift_ban(),
+                Change::LiftBan => slip.lift_ban(author),
                 Change::StartAfresh => slip.start_afresh(author),
                 Change::SetAside(object) => slip.set_aside(([object; 8], 0), author),
                 Change::Merge(from) => slip.merge(now[from].clone()),

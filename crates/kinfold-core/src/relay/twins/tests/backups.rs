@@ -154,7 +154,7 @@ fn a_list_comes_in_parts_that_leave_nothing_out() {
         ids.insert(JournalId(id));
     }
     let now = trio.now();
-    trio.relay(A).mailboxes().ban(ids.clone(), now).unwrap();
+    ids.iter().for_each(|id| drop(trio.relay(A).mailboxes().order_ban(*id, true, now).unwrap()));
     trio.run(2_000);
     let (mut first, last, mut parts) = (JournalId([0; 32]), JournalId([u8::MAX; 32]), Vec::new());
     while first != last {
@@ -175,7 +175,7 @@ fn saves_go_on_amid_a_backup_and_a_mailbox_that_drops_its_goods_begins_again() {
     let mut clerk = old.clerk(A, Request::Read(vec![people.id]));
     let Reply::Entries(mut backup) = old.next_reply(&mut clerk) else { panic!("it has refused") };
     assert!(old.upload(A, &people, [save(&people, 1, None, 1).0]));
-    old.list_ban(B, Some(&people));
+    assert!(old.order(B, &people, true));
     backup.extend(old.answer(&mut clerk).0);
     let mut new = Trio::new();
     assert_eq!(new.restore(A, &backup), whole());
@@ -227,10 +227,10 @@ fn a_restore_lifts_no_ban_and_brings_no_deleted_journal_back() {
     // The backup's service has banned it, and has lifted that.
     old.change_slip(&people, |slip, author| {
         slip.ban(author);
-        slip.lift_ban();
+        slip.lift_ban(author);
     });
     let backup = old.backup(A, &people);
-    banned.list_ban(A, Some(&people));
+    assert!(banned.order(A, &people, true));
     banned.kill(A);
     assert_eq!(banned.restore(B, &backup), whole());
     let phone = banned.fetch(C, &people);

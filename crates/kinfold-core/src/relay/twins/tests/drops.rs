@@ -6,11 +6,12 @@ use crate::proposal::{Compaction, Span};
 use crate::relay::PassTerms;
 
 impl Trio {
-    /// Gives one relay a list of bans that has this journal, or an empty one.
-    pub(super) fn list_ban(&mut self, site: Site, people: Option<&People>) {
-        let (journals, now) = (people.iter().map(|it| it.id).collect(), self.now());
-        self.relay(site).mailboxes().ban(journals, now).unwrap();
+    /// Gives one relay an order once, and says whether it is obeyed in a moment.
+    pub(super) fn order(&mut self, site: Site, people: &People, is_banned: bool) -> bool {
+        let now = self.now();
+        let order = self.relay(site).mailboxes().order_ban(people.id, is_banned, now);
         self.run(MOMENT_MS);
+        self.relay(site).mailboxes().is_obeyed(&order.unwrap().unwrap(), now).unwrap()
     }
 
     pub(super) fn refuses(&mut self, people: &People) -> [bool; 3] {
@@ -20,11 +21,10 @@ impl Trio {
         })
     }
 
-    /// A cell with one save, whose relays have empty lists of bans.
+    /// A cell with one save.
     pub(super) fn with_save(people: &People) -> (Self, Head) {
         let (mut trio, (goods, head)) = (Self::with(people), save(people, 0, None, 1));
         assert!(trio.upload(A, people, [goods]));
-        Site::ALL.into_iter().for_each(|site| trio.list_ban(site, None));
         (trio, head)
     }
 
@@ -43,12 +43,11 @@ fn a_ban_on_one_twin_holds_on_all_and_a_site_that_returns_brings_nothing_back() 
     let people = People::new(1);
     let (mut trio, head) = Trio::with_save(&people);
     trio.kill(C);
-    trio.list_ban(A, Some(&people));
+    assert!(trio.order(A, &people, true));
     // Only the slip says so from now on.
     trio.kill(A);
     trio.disks[0] = MemoryDisk::default();
     [A, C].into_iter().for_each(|site| trio.start(site));
-    [A, C].into_iter().for_each(|site| trio.list_ban(site, None));
     trio.run(3_000);
     assert_eq!(trio.refuses(&people), [true; 3]);
     assert_eq!(trio.synced_copies(&people, head), 0);
@@ -57,15 +56,13 @@ fn a_ban_on_one_twin_holds_on_all_and_a_site_that_returns_brings_nothing_back() 
 }
 
 #[test]
-fn a_ban_lasts_until_no_twin_lists_it_and_then_the_mailbox_is_lost() {
+fn any_twin_lifts_a_ban_and_then_the_mailbox_is_lost() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);
-    [A, B].into_iter().for_each(|site| trio.list_ban(site, Some(&people)));
-    trio.list_ban(A, None);
+    assert!(trio.order(A, &people, true));
     assert_eq!(trio.refuses(&people), [true; 3]);
-    // The line goes while the relay is down.
     trio.restart(B);
-    trio.list_ban(B, None);
+    assert!(trio.order(B, &people, false));
     assert_eq!(trio.refuses(&people), [false; 3]);
     // Not even a founder who takes it for new makes it current.
     trio.found(&people);
@@ -73,27 +70,58 @@ fn a_ban_lasts_until_no_twin_lists_it_and_then_the_mailbox_is_lost() {
 }
 
 #[test]
-fn a_ban_ends_though_its_line_went_while_its_relay_was_down() {
+fn a_relay_that_has_missed_an_order_does_not_say_that_the_next_is_obeyed_until_it_is() {
     let people = People::new(1);
-    let (mut trio, _) = Trio::with_save(&people);
-    trio.list_ban(B, Some(&people));
-    assert_eq!(trio.refuses(&people), [true; 3]);
-    trio.restart(B);
-    trio.list_ban(B, None);
-    let phone = trio.fetch(A, &people);
-    assert!(trio.has_heard(phone, |it| matches!(it, Message::Denied { .. })), "it is still banned");
+    for (missed, wanted) in [(&[true][..], false), (&[true, false], true)] {
+        let (mut trio, _) = Trio::with_save(&people);
+        trio.isolate(C);
+        missed.iter().for_each(|it| assert!(trio.order(A, &people, *it)));
+        assert!(!trio.order(C, &people, wanted));
+        trio.rejoin(C);
+        let is_obeyed = trio.order(C, &people, wanted);
+        assert_eq!(trio.refuses(&people) == [wanted; 3], is_obeyed);
+        assert!(trio.order(C, &people, wanted));
+        assert_eq!(trio.refuses(&people), [wanted; 3]);
+    }
 }
 
 #[test]
-fn nor_does_it_begin_on_the_twins_of_a_relay_that_was_cut_off_all_that_time() {
+fn nor_does_a_pair_that_may_have_missed_one() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    trio.kill(C);
+    trio.restart(A);
+    trio.run(3_000);
+    assert!(!trio.order(A, &people, false));
+}
+
+#[test]
+fn an_order_that_no_twin_has_confirmed_undoes_no_later_one() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);
     trio.isolate(B);
-    trio.list_ban(B, Some(&people));
-    trio.restart(B);
-    trio.list_ban(B, None);
-    let phone = trio.fetch(A, &people);
-    assert!(trio.is_answered(phone));
+    for is_banned in [true, false] {
+        assert!(trio.order(A, &people, is_banned));
+        assert!(!trio.order(B, &people, true));
+    }
+    trio.rejoin(B);
+    assert_eq!(trio.refuses(&people), [false; 3]);
+}
+
+#[test]
+fn one_relays_copy_keeps_a_ban_through_the_loss_of_all_disks_and_a_later_copy_its_end() {
+    let (people, mut copies) = (People::new(1), Vec::new());
+    let (mut trio, _) = Trio::with_save(&people);
+    for is_banned in [true, false] {
+        assert!(trio.order(A, &people, is_banned));
+        trio.relay(B).mailboxes().copy_bans(|copy| copies.push(copy));
+    }
+    let mut trio = Trio::new();
+    for (site, copy, is_banned) in [(A, 0, true), (B, 1, false), (C, 0, false)] {
+        let now = trio.now();
+        trio.relay(site).mailboxes().recall_bans(copies[copy].clone(), now).unwrap();
+        assert_eq!(trio.refuses(&people), [is_banned; 3]);
+    }
 }
 
 #[test]
@@ -107,8 +135,7 @@ fn a_journal_that_one_twins_list_admits_can_be_founded_through_any_also_after_a_
     }
     trio.run(2_000);
     trio.found(&people);
-    trio.list_ban(C, Some(&early));
-    trio.list_ban(C, None);
+    assert!(trio.order(C, &early, true) && trio.order(C, &early, false));
     trio.kill(B);
     trio.found(&early);
     let genesis = Message::Commit(0, Box::new(Beginning::Genesis(stranger.genesis.clone())));
@@ -120,7 +147,7 @@ fn a_save_that_meets_a_ban_is_not_confirmed() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);
     trio.isolate(C);
-    trio.list_ban(A, Some(&people));
+    assert!(trio.order(A, &people, true));
     trio.rejoin(C);
     let (goods, head) = save(&people, 1, None, 1);
     assert!(!trio.upload(C, &people, [goods]));

@@ -99,7 +99,7 @@ fn a_write_off_that_a_crash_cuts_short_leaves_the_disk_new_and_misses_no_mailbox
     let mut trio = Trio::new();
     let now = trio.now();
     // A ban is the cheapest way to a mailbox, and opens a gap of B's.
-    trio.relay(B).mailboxes().ban(all.iter().copied().collect(), now).unwrap();
+    all.iter().for_each(|id| drop(trio.relay(B).mailboxes().order_ban(*id, true, now).unwrap()));
     trio.run(MOMENT_MS);
     Site::ALL.into_iter().for_each(|site| trio.kill(site));
     trio.disks[0].wipe();

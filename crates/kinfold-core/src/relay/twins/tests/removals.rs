@@ -3,7 +3,7 @@
 use super::*;
 use crate::limits::TWIN_BULK_WINDOW_BYTES;
 use crate::proposal::{Motion, Proposal};
-use crate::statement::Body;
+use crate::statement::{Body, Logs};
 
 /// Each way in which a phone loses the journal's facts: its key, and the goods that do that.
 fn removals(people: &People) -> [(PeerKey, Vec<Message>); 3] {
@@ -70,4 +70,30 @@ fn a_long_gift_brings_no_later_save_without_the_removal() {
         trio.shows(&people, thief, head)
     });
     assert_eq!(shown, [false; 3]);
+}
+
+#[test]
+fn a_receipt_that_a_commit_has_voided_before_any_sync_is_shown_to_nobody() {
+    let (people, logs) = (People::new(1), Logs::BulkOf(0));
+    let change = Change::RemoveDevice(people.genesis.devices[0].key);
+    let mut goods = agreement(&people, &people.genesis.begin().unwrap(), change).0;
+    let last = goods.pop().unwrap();
+    // A guardian that has closed speaks in the next epoch, of a device that this will lack.
+    let receipt = Body::Receipt { logs, heads: Vec::new() };
+    let receipt = people.say(people.genesis.devices.len(), 1, 9, receipt);
+    let mut trio = Trio::with(&people);
+    assert!(trio.upload(A, &people, goods));
+    let listener = trio.ask(B, &people, device(&people, 1));
+    trio.run(MOMENT_MS);
+    trio.stall(B, A);
+    trio.stall(B, C);
+    trio.give(B, &people, [Message::Statement(receipt.clone())]);
+    let asker = trio.ask(B, &people, guardian(&people, 1));
+    trio.run(1);
+    assert!(trio.upload(A, &people, [last]));
+    trio.stalled.clear();
+    trio.run(MOMENT_MS);
+    let is_it = |it: &Message| matches!(it, Message::Statement(it) if *it == receipt);
+    assert_eq!([listener, asker].map(|phone| trio.has_heard(phone, is_it)), [false; 2]);
+    assert!(trio.has_heard(listener, |it| matches!(it, Message::Changed(_))));
 }

@@ -217,7 +217,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             self.stir(id);
             self.call_twins();
         }
-        Some(Reply { kept, figures })
+        Some(Reply { kept, figures, has_word: None })
     }
 }
 

@@ -1,0 +1,88 @@
+//! Sending a ban to the cell that holds its journal, and the file in which a relay keeps its copy of the bans.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use kinfold_core::{JournalId, Mailboxes};
+use serde::{Deserialize, Serialize};
+
+use super::Operator;
+use super::greeting::Purpose;
+use super::status::Asker;
+use crate::{Error, Result, files};
+
+/// For how long an order is given again, and the pause before that.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub journal: JournalId,
+    pub is_banned: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub is_change: bool,
+    pub is_obeyed: bool,
+}
+
+impl Operator {
+    /// Bans a journal, or lifts its ban, and says whether that changed anything. It returns once two sites have synced that.
+    pub async fn set_banned(&mut self, journal: JournalId, is_banned: bool) -> Result<bool> {
+        let order = serde_json::to_vec(&Order { journal, is_banned });
+        let order = order.map_err(|error| Error::Io(error.to_string()))?;
+        let (asker, start, mut is_change) = (Asker::new(&self.secret), Instant::now(), false);
+        loop {
+            let (cell, mut faults) = (self.layout.cell_of(&journal.0), Vec::new());
+            for post in self.layout.relays_of(cell) {
+                let question = (Purpose::Ban, Some(order.clone()));
+                let fault = match asker.ask::<Answer>(post, &self.layout, question).await {
+                    Ok(answer) if answer.is_obeyed => return Ok(is_change || answer.is_change),
+                    Ok(answer) => {
+                        is_change |= answer.is_change;
+                        "no twin that has caught up confirms it".into()
+                    }
+                    Err(error) => error.to_string(),
+                };
+                faults.push(format!("{}: {fault}", post.name));
+            }
+            if !self.follow(&self.status().await) && start.elapsed() >= PATIENCE {
+                return Err(Error::Io(format!(
+                    "cell {cell} holds this journal, and has not confirmed the order ({}). It may still take effect. \
+                     Run this again once two of its relays have caught up",
+                    faults.join("; ")
+                )));
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+/// The slips have the same, so a copy that is damaged stops nothing.
+pub(crate) fn read_copy(path: &Path) -> BTreeMap<JournalId, u64> {
+    let bytes = std::fs::read(path).unwrap_or_else(|error| {
+        if error.kind() != ErrorKind::NotFound {
+            tracing::warn!(%error, path = %path.display(), "cannot read the copy of the bans");
+        }
+        Vec::new()
+    });
+    let entry = |line: &str| {
+        let (id, number) = line.split_whitespace().collect_tuple()?;
+        id.parse().ok().zip(number.parse().ok())
+    };
+    String::from_utf8_lossy(&bytes).lines().filter_map(entry).collect()
+}
+
+/// The key's folder may be read-only.
+pub(crate) fn write_copy(path: &Path, mailboxes: &Mailboxes) {
+    mailboxes.copy_bans(|all| {
+        let lines = String::from_iter(all.iter().map(|(id, number)| format!("{id} {number}\n")));
+        if let Err(error) = files::replace(path, &lines) {
+            tracing::warn!(%error, "a wiped cell will forget its bans: set `banned_file`");
+        }
+    });
+}
