@@ -27,5 +27,5 @@ The saves under a new seat are no batch any more, so both names can show for a w
 
 ## Left
 
-[Testing](testing-riders-and-batches.md) found two more ways to part a delete from its put.
+[Testing](testing-riders-and-batches.md) found two more ways to part a delete from its put, [which have been closed](batches-that-stay-whole.md).
 `apply` takes whole values, and no stream. A rename uploads the value again.

@@ -68,6 +68,7 @@ The writes, what each device showed and the days are from the replay. The trace 
 
 Nothing is lost, but each link of such a chain costs a whole further wait, and a small value stays readable for that long. The checker is right, and must stay.
 A cure to try: let a listing write go in the compaction that names all that it hides. Both the plan and each device's check must then see to it that a crowded compaction never names the one without the other.
+[That was built](one-wait-for-a-list.md).
 
 ## Months on a service
 

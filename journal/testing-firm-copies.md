@@ -19,6 +19,7 @@ An ordinary orphan ends when its key is written. A successor's stands under anot
 
 ## What stays open
 
+All four [have been cured since](kept-orphans-are-copies.md), the rename [with the batches](batches-that-stay-whole.md).
 These ran before that cure, which also ends an orphaned delete where the former journal shows it to be firm. In the two cases of deletes no upgraded device can see that, but they have not run since. A kept orphan that hid its phone's later edit [has been cured since](bugs/kept-orphan-hides-its-phones-later-edit.md).
 
 | What goes wrong | Cause | On 0.9.0 | A cure to try |

@@ -16,7 +16,7 @@
 | Any save gives way if it ends the replaced write. | The owner's own edit of a pending copy ends that write too, and would be lost. So a kept value names it twice, which means nothing more to 0.9.0. |
 | **It gives way to a new write only.** | The model, `tests/agreement/succession/kept.rs`, finds nothing. |
 
-**What is left.** The two still stand side by side, and nothing is lost, in these cases. They come from reading the code, and have no test.
+**What that left.** The two still stood side by side in these cases, so [another rule](../kept-orphans-are-copies.md) has taken its place.
 
 - The joiner's pass has not heard of the kept value, or that is another device's and still pending. A pass may not descend from it then.
 - The key has a further value that must stay, or the kept value has itself dismissed a write.

@@ -203,6 +203,8 @@ pub struct Status {
     pub release_code: Option<String>,
     /// On a device: it consented before it cancelled, so its cancel can come too late.
     pub cancel_may_be_late: bool,
+    /// On a guardian: the owner has recovered to a phone of 0.9.0 or earlier, which gets no keys until it upgrades.
+    pub awaits_upgrade: bool,
     /// If a deletion is waiting: about when the identity goes, in seconds since 1970.
     pub deleting_s: Option<u64>,
 }

@@ -143,6 +143,10 @@ fn journal(status: &Status) -> Vec<String> {
     if status.cancel_may_be_late {
         lines.push(format!("WARNING   {LATE_CANCEL}"));
     }
+    if status.awaits_upgrade {
+        let why = "the recovered phone runs 0.9.0 or earlier, and gets no keys: tell its owner to upgrade it";
+        lines.push(format!("WARNING   {why}"));
+    }
     if let Some(at_s) = status.deleting_s {
         lines.push(format!(
             "WARNING   it will be deleted {}, unless a device runs `kinfold delete-account --cancel`",

@@ -43,6 +43,9 @@ impl Node {
             let unreadable_facts = node.owner().count_unreadable(journal)?;
             let unsettled = node.owner().count_pending(journal)?;
             let Lacked { pending, missing, lost_tips } = node.owner().count_lacked(journal)?;
+            let awaits_upgrade = is_shown
+                && node.env.vault.record(journal.id)?.guardian_in(&journal.epoch.circle).is_some()
+                && node.env.awaits_upgrade(journal, &journal.epoch)?;
             let (record, epoch) = (node.env.vault.record(journal.id)?, &journal.epoch);
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.is_behind() { 0 } else { missing };
@@ -75,6 +78,7 @@ impl Node {
                     .question_to_read_out(journal)?
                     .map(|id| crate::text::short_code(&id)),
                 cancel_may_be_late: node.env.is_cancel_late(journal.id),
+                awaits_upgrade,
                 deleting_s: node.first_date(
                     journal,
                     journal

@@ -25,6 +25,7 @@ mod moves;
 mod objects;
 mod revocations;
 mod snapshots;
+mod spared;
 mod stances;
 mod succession;
 mod swaps;

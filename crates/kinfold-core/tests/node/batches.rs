@@ -46,14 +46,21 @@ fn a_photo_that_is_renamed_on_a_metered_link_has_exactly_one_name() {
     }
 }
 
-/// The owner renames an acknowledged photo, which the metered guardians do not fetch. `writer` then uses the old name.
-fn reuse_the_old_name(writer: usize, changes: &[KeyEdit]) -> (World, Vec<u8>) {
-    let (mut world, photo) = (World::new(1), bytes(1, 300_000));
-    world.put(OWNER, "old", &photo);
+/// `author` saves a photo of `length` bytes. The owner renames it in the bulk lane, which the metered guardians do not fetch.
+fn with_a_pending_rename(author: usize, length: usize) -> (World, Vec<u8>) {
+    let (mut world, photo) = (World::new(1), bytes(1, length));
+    world.put(author, "old", &photo);
     world.run();
     set_guardians_metered(&mut world, true);
-    rename(&mut world, OWNER, &photo).unwrap();
+    let changes =
+        [KeyEdit::Delete("old".into()), put("new", &photo), put("film", &bytes(2, 300_000))];
+    world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
     world.run_for(60_000);
+    (world, photo)
+}
+
+/// `writer` makes the `changes`, and then a save that must not wait for the rename.
+fn reuse_the_old_name(world: &mut World, writer: usize, changes: &[KeyEdit]) {
     for change in changes {
         let write = |node: &mut Node| match change {
             KeyEdit::Put(_, value) if value == b"batch" => {
@@ -67,8 +74,6 @@ fn reuse_the_old_name(writer: usize, changes: &[KeyEdit]) -> (World, Vec<u8>) {
     let later = world.put(writer, "bank", b"pin");
     world.run_for(60_000);
     assert!(world.acked(writer, later));
-    assert!(world.settled(writer, "old") == [&photo[..]], "the photo has no name");
-    (world, photo)
 }
 
 fn set_guardians_metered(world: &mut World, is_metered: bool) {
@@ -77,16 +82,21 @@ fn set_guardians_metered(world: &mut World, is_metered: bool) {
     }
 }
 
-#[test]
-fn a_save_under_the_old_name_waits_for_the_rename_and_holds_up_no_other() {
-    let delete = KeyEdit::Delete("old".into());
-    for changes in [
+fn uses_of_the_old_name() -> [Vec<KeyEdit>; 4] {
+    [
         vec![put("old", b"note")],
         vec![put("old", b"batch")],
         vec![put("old", b"note"), put("old", b"edit")],
-        vec![put("old", b"note"), delete],
-    ] {
-        let (mut world, photo) = reuse_the_old_name(OWNER, &changes);
+        vec![put("old", b"note"), KeyEdit::Delete("old".into())],
+    ]
+}
+
+#[test]
+fn a_save_under_the_old_name_waits_for_the_rename_and_holds_up_no_other() {
+    for changes in uses_of_the_old_name() {
+        let (mut world, photo) = with_a_pending_rename(OWNER, 300_000);
+        reuse_the_old_name(&mut world, OWNER, &changes);
+        assert!(world.settled(OWNER, "old") == [&photo[..]], "the photo has no name");
         set_guardians_metered(&mut world, false);
         world.run_for(60_000);
         assert!(world.settled(SECOND, "new") == [photo]);
@@ -96,9 +106,66 @@ fn a_save_under_the_old_name_waits_for_the_rename_and_holds_up_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "the photo has no name")]
-fn known_issue_another_devices_save_under_the_old_name_waits_for_the_rename() {
-    reuse_the_old_name(SECOND, &[put("old", b"note")]);
+fn another_devices_save_under_the_old_name_leaves_the_photo_to_the_rename() {
+    let photos = [(OWNER, 300_000), (OWNER, 100), (SECOND, 100), (SECOND, 300_000)];
+    for (changes, (author, length)) in uses_of_the_old_name().into_iter().zip(photos) {
+        let (mut world, photo) = with_a_pending_rename(author, length);
+        reuse_the_old_name(&mut world, SECOND, &changes);
+        let last = Vec::from_iter(changes.last().unwrap().value());
+        assert_eq!(world.get(SECOND, "old", Scope::Latest).unwrap(), last);
+        assert!(
+            world.settled(SECOND, "old") == [&last[..], &[&photo]].concat(),
+            "the photo has no name"
+        );
+        set_guardians_metered(&mut world, false);
+        world.run_for(60_000);
+        assert!(world.settled(SECOND, "new") == [photo]);
+        assert_eq!(world.settled(SECOND, "old"), last);
+    }
+}
+
+#[test]
+fn a_photo_whose_rename_never_settles_is_not_reclaimed_but_recovered_and_goes_with_the_next_save() {
+    for (author, length) in [(OWNER, 300_000), (SECOND, 100)] {
+        let (mut world, photo) = with_a_pending_rename(author, length);
+        reuse_the_old_name(&mut world, SECOND, &[put("old", b"note"), put("old", b"edit")]);
+        assert_eq!(world.call(SECOND, Node::space).unwrap().reclaimable_bytes, 4);
+        world.only(&GUARDIANS);
+        let recovery = world.recover(NEW, &GUARDIANS);
+        world.only(&[]);
+        world.peers[PHONES].disk.wipe();
+        world.restart(PHONES);
+        set_guardians_metered(&mut world, false);
+        world.only(&[&GUARDIANS[..], &[NEW]].concat());
+        world.run_for(60_000);
+        assert!(world.done(NEW, recovery));
+        assert_eq!(names(&mut world, NEW, Scope::Settled), ["old"]);
+        assert!(world.settled(NEW, "old") == [&b"edit"[..], &photo]);
+        world.put(NEW, "old", b"over both");
+        world.run_for(60_000);
+        assert_eq!(world.settled(NEW, "old"), [b"over both"]);
+    }
+}
+
+#[test]
+fn an_edit_that_never_saw_the_rename_replaces_the_photo_for_good() {
+    let (mut world, photo) = (World::unfounded(1, |_| {}), bytes(1, 300_000));
+    world.journal = world.found(OWNER, &[SECOND, NEW], &GUARDIANS, 0);
+    world.put(OWNER, "old", &photo);
+    world.only(&[&ROSTER[..], &[NEW]].concat());
+    world.only(&ROSTER);
+    set_guardians_metered(&mut world, true);
+    rename(&mut world, OWNER, &photo).unwrap();
+    world.run_for(60_000);
+    world.put(NEW, "old", b"edit");
+    reuse_the_old_name(&mut world, SECOND, &[put("old", b"note")]);
+    world.only(&[&ROSTER[..], &[NEW]].concat());
+    world.run_for(60_000);
+    let mut values = world.settled(SECOND, "old");
+    values.sort();
+    assert!(values == [b"edit", b"note"]);
+    reuse_the_old_name(&mut world, SECOND, &[put("old", b"last")]);
+    assert!(world.settled(SECOND, "old") == [b"last"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
 mod accounts;
+mod batches;
 mod firm;
 mod histories;
 mod lists;

@@ -47,12 +47,37 @@ pub(in crate::node) enum Which {
     Imprinted { sitting: Option<Sitting>, from_s: u64, span_s: u64 },
 }
 
+/// A value that a write replaces only in a view which has the batch that deleted it.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::node) struct Spare {
+    pub value: Head,
+    /// The fact before that delete.
+    pub batch: Head,
+}
+
 /// A stretch, and one bit for each key that its writes may have.
 pub(in crate::node) type Keyed = (Stretch, u64);
 
 impl Imprint {
     pub fn of(sitting: Option<Sitting>, saved_s: Option<u64>) -> Option<Self> {
         Some(Self { sitting: sitting?, saved_s: saved_s? })
+    }
+}
+
+impl Spare {
+    /// The empty ranges by which a list has it.
+    pub fn listed(self) -> [Stretch; 2] {
+        [(1, self.value), (2, self.batch)]
+            .map(|(first, it)| Stretch { first, ..Stretch::by_hash(it) })
+    }
+
+    pub fn all_in(list: &[Stretch]) -> impl Iterator<Item = Self> {
+        list.windows(2).filter_map(|pair| match (pair[0].which, pair[1].which) {
+            (Which::Behind(value), Which::Behind(batch)) => {
+                Some(Self { value, batch }).filter(|it| it.listed() == pair)
+            }
+            _ => None,
+        })
     }
 }
 
@@ -75,7 +100,20 @@ impl Stretch {
 
     /// The write that it names [by hash](Self::by_hash).
     pub fn hash(&self) -> Option<Head> {
-        if let (Which::Behind(head), 0) = (self.which, self.last) { Some(head) } else { None }
+        match *self {
+            Self { first: 0, last: 0, which: Which::Behind(head), .. } => Some(head),
+            _ => None,
+        }
+    }
+
+    /// The empty range by which a write in `log` says that it is of a batch with puts.
+    pub fn of_batch(log: LogId) -> Self {
+        Self { log, first: 1, last: 0, which: Which::Bare }
+    }
+
+    /// Whether it is no range of writes, but a hash or another such note.
+    pub fn is_empty(&self) -> bool {
+        self.last == 0
     }
 
     /// This, and the writes of any sitting that are before it by both position and clock.

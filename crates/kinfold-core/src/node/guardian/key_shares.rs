@@ -18,8 +18,8 @@ impl Guardian<'_> {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        journal.watch_for_lists(&mut self.env.rows)?;
-        let withholds = journal.awaits_upgrade(&mut self.env.rows, &journal.epoch)?;
+        self.env.watch_for_lists(journal)?;
+        let withholds = self.env.awaits_upgrade(journal, &journal.epoch)?;
         for number in journal.root.local.shared..journal.root.chain - u64::from(withholds) {
             let epoch = journal.epoch_at(&mut self.env.rows, number)?;
             self.share_epoch(journal, &epoch)?;
@@ -36,8 +36,7 @@ impl Guardian<'_> {
         match decided {
             // A new deal is in the store only once it is committed.
             Some(next)
-                if next.dealt < next.number
-                    && !journal.awaits_upgrade(&mut self.env.rows, next)? =>
+                if next.dealt < next.number && !self.env.awaits_upgrade(journal, next)? =>
             {
                 self.share_epoch(journal, next)
             }

@@ -5,9 +5,11 @@
 //! other write becomes an orphan. The device then writes a *mark* with its heads of the former journal.
 
 mod audit;
+mod batches;
 pub(in crate::node::owner) mod doubts;
 mod grounds;
 mod judging;
+pub(in crate::node::owner) mod kept;
 mod leftovers;
 mod marks;
 mod notes;
@@ -18,8 +20,9 @@ mod planning;
 mod replaced;
 mod tallies;
 mod twins;
+mod upgrade;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(in crate::node) use self::audit::Audit;
 use self::doubts::is_aside;
@@ -70,10 +73,12 @@ pub(in crate::node) struct Pass {
     heeds_releases: bool,
     /// Whether it has left out a write that may yet turn firm.
     has_passed_over: bool,
-    /// The keys whose delete is not firm. Their values take room, and so wait for [`Stage::Values`].
+    /// The keys whose delete is not firm, or is of a batch. Their values take room, and so wait for [`Stage::Values`].
     undeleted: Vec<Entry>,
-    /// The writes that are not firm. They may be a thief's, and so get room last.
-    orphans: VecDeque<(Key, Source)>,
+    /// The keys of the [`batches`] that cannot be one run.
+    parted: BTreeSet<Key>,
+    /// The writes that are not firm. They may be a thief's, and so get room last. Each has its plan's `knows_all`.
+    orphans: VecDeque<(Key, Source, bool)>,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -148,6 +153,7 @@ impl Owner<'_> {
             heeds_releases: false,
             has_passed_over: false,
             undeleted: Vec::new(),
+            parted: BTreeSet::new(),
             orphans: VecDeque::new(),
             stages: &STAGES,
             page: VecDeque::new(),
@@ -212,18 +218,25 @@ impl Copying<'_, '_> {
             match self.next_key()? {
                 Some((Stage::Wards, key, shown)) => self.copy_note(&key, &shown[0])?,
                 Some((stage, key, shown)) => {
-                    let plan = self.plan(&key, shown)?;
+                    let plan = self.plan(&key, shown.clone())?;
                     self.pass.has_passed_over |= plan.passes_over;
+                    let brings_batch = self.brings_batch(&key, &plan);
                     if is_aside(&key) {
                         self.copy_doubt(&key, &plan)?;
-                    } else if stage == Stage::Deletes && !plan.values.is_empty() {
+                    } else if stage == Stage::Deletes && (brings_batch || !plan.values.is_empty()) {
                         self.pass.undeleted.push(Entry { key, versions: Vec::new(), more: false });
+                    } else if brings_batch {
+                        self.copy_batch(&key)?;
+                        let rest = self.plan(&key, shown)?;
+                        self.copy_key(&key, rest)?;
                     } else {
                         self.copy_key(&key, plan)?;
                     }
                 }
                 None => match self.pass.orphans.pop_front() {
-                    Some((key, write)) => self.set_open_aside(&key, &write)?,
+                    Some((key, write, knows_all)) => {
+                        self.set_open_aside(&key, &write, knows_all)?
+                    }
                     None => {
                         self.copy_removed_notes()?;
                         self.write_tallies()?;
@@ -286,14 +299,16 @@ impl Copying<'_, '_> {
         for value in &plan.doubted {
             self.set_aside(key, value)?;
         }
-        self.pass.orphans.extend(plan.orphans.into_iter().map(|it| (key.clone(), it)));
+        self.pass
+            .orphans
+            .extend(plan.orphans.into_iter().map(|it| (key.clone(), it, plan.knows_all)));
         self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0));
         self.pass.replaced.extend(plan.verdict.deletes.iter().chain(&plan.outdated));
         // Nothing ends before the values that take its place are safe.
         if plan.values.is_empty() && !plan.is_safe {
             return Ok(());
         }
-        if plan.awaits_doubts {
+        if plan.awaits_doubts || plan.has_moved {
             (plan.outdated, plan.unheard) = Default::default();
         }
         self.pass.count += plan.values.len().max((!plan.outdated.is_empty()).into()) as u64;

@@ -168,7 +168,7 @@ impl From<Record> for record::Record {
             },
             lost: old.lost,
             founding: old.founding,
-            retired: old.retired.into(),
+            flags: record::Flags::retired_if(old.retired),
             // No note has this digest, so each is written again, with its revocations.
             noted: old.noted.then_some(0),
             version: old.version,

@@ -122,7 +122,7 @@ impl From<Record> for record::Record {
             lost: old.lost,
             recall: old.recall,
             founding: old.founding,
-            retired: old.retired.into(),
+            flags: record::Flags::retired_if(old.retired),
             told_of_end_s: old.told_of_end_s,
             noted: old.noted,
             renamed: old.renamed,

@@ -218,7 +218,7 @@ impl From<Record> for record::Record {
             recall: old.recall,
             founding: old.founding,
             genesis: old.genesis,
-            retired: old.retired.into(),
+            flags: record::Flags::retired_if(old.retired),
             told_of_end_s: old.told_of_end_s,
             noted: old.noted,
             renamed: old.renamed,

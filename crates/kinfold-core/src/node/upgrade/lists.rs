@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
-use crate::node::Owner;
 use crate::node::env::record::Intent;
+use crate::node::{Env, Owner};
 use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table};
 use crate::statement::{Letter, Topic};
@@ -42,33 +42,7 @@ impl Journal {
         Ok(None)
     }
 
-    /// Notes that lists have begun if every device reads them, since any may then make one.
-    pub(in crate::node) fn watch_for_lists(&self, rows: &mut Rows) -> Result<()> {
-        if self.have_lists_begun(rows)? || self.first_to_upgrade(rows)?.is_some() {
-            return Ok(());
-        }
-        self.note_lists_begun(rows)
-    }
-
-    /// Whether the key shares of `epoch` wait, because a recovery has begun it for a phone that may not
-    /// read the lists. The recovery itself does not wait: that phone may have upgraded since it asked,
-    /// and can say so only from its seat.
-    pub(in crate::node) fn awaits_upgrade(&self, rows: &mut Rows, epoch: &Epoch) -> Result<bool> {
-        let is_recovery = epoch.generation == epoch.number && epoch.dealt < epoch.number;
-        let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
-        Ok(is_recovery
-            && seat.card.is_of_earlier_release()
-            && !self.reads_lists(rows, seat)?
-            && self.had_lists_begun_in(rows, epoch.number - 1)?)
-    }
-
-    /// A guardian that has lost its note with its data folder asks the epoch `number` itself.
-    fn had_lists_begun_in(&self, rows: &mut Rows, number: u64) -> Result<bool> {
-        let epoch = self.epoch_at(rows, number)?;
-        Ok(self.have_lists_begun(rows)? || self.first_to_upgrade_in(rows, &epoch)?.is_none())
-    }
-
-    /// Whether lists have begun, as far as this phone has noted.
+    /// Whether lists have begun, as far as this device has noted.
     fn have_lists_begun(&self, rows: &mut Rows) -> Result<bool> {
         Ok(rows.get::<()>(&self.key(Table::ListsBegun))?.is_some())
     }
@@ -80,6 +54,41 @@ impl Journal {
     fn reads_lists(&self, rows: &mut Rows, seat: &Seat) -> Result<bool> {
         Ok(seat.card.reads_lists()
             || self.item(rows, ReadsLists::TOPIC.slot(seat.key, None))?.is_some())
+    }
+}
+
+impl Env {
+    /// A guardian notes that lists have begun if every device reads them, since any may then make one. The note is
+    /// in the vault, because a device's letter goes with its seat.
+    pub(in crate::node) fn watch_for_lists(&mut self, journal: &Journal) -> Result<()> {
+        if !self.vault.record(journal.id)?.has_seen_lists_begin()
+            && journal.first_to_upgrade(&mut self.rows)?.is_none()
+        {
+            self.vault.record_mut(journal.id)?.see_lists_begin();
+        }
+        Ok(())
+    }
+
+    /// Whether the key shares of `epoch` wait, because a recovery has begun it for a phone that may not
+    /// read the lists. The recovery itself does not wait: that phone may have upgraded since it asked,
+    /// and can say so only from its seat.
+    pub(in crate::node) fn awaits_upgrade(
+        &mut self,
+        journal: &Journal,
+        epoch: &Epoch,
+    ) -> Result<bool> {
+        let is_recovery = epoch.generation == epoch.number && epoch.dealt < epoch.number;
+        let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
+        if !is_recovery
+            || !seat.card.is_of_earlier_release()
+            || journal.reads_lists(&mut self.rows, seat)?
+        {
+            return Ok(false);
+        }
+        // A guardian may have slept through the epoch before.
+        let before = journal.epoch_at(&mut self.rows, epoch.number - 1)?;
+        Ok(self.vault.record(journal.id)?.has_seen_lists_begin()
+            || journal.first_to_upgrade_in(&mut self.rows, &before)?.is_none())
     }
 }
 
@@ -120,7 +129,7 @@ impl Owner<'_> {
                  replaced: upgrade it, and then accept the invitation there again"
                     .into(),
             )),
-            false => Ok(()),
+            false => self.check_may_join(journal, seat),
         }
     }
 

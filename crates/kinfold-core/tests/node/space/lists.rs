@@ -176,14 +176,14 @@ fn with_a_film_that_only_the_tablet_has_replaced(film_is_acknowledged: bool) -> 
 }
 
 #[test]
-fn a_replaced_writes_list_counts_until_all_that_it_names_is_gone() {
+fn a_replaced_write_goes_in_one_compaction_with_all_that_its_list_hides() {
     let mut world = with_a_film_that_only_the_tablet_has_replaced(false);
     world.only(&ALL);
     assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
-    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_000);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_006);
     compact(&mut world, &ALL);
-    assert!(world.get(OWNER, "note", Scope::History).unwrap() == [&b"edit"[..], b"tablet"]);
-    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 6);
+    assert!(world.get(OWNER, "note", Scope::History).unwrap() == [b"edit"]);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 0);
     assert_eq!(recovered(&mut world), [b"edit"]);
 }
 
@@ -325,7 +325,17 @@ fn lists_begin_once_the_last_device_has_upgraded_and_then_no_earlier_one_is_seat
 
 #[test]
 fn a_phone_of_an_earlier_release_recovers_and_gets_the_keys_once_it_says_that_it_reads_lists() {
-    let mut world = World::new(1);
+    recover_to_an_earlier_release(World::new(1));
+}
+
+#[test]
+fn wiped_guardians_remember_that_a_device_has_upgraded_since_it_was_seated() {
+    let mut world = World::with_an_earlier_device(1);
+    world.only(&[&ROSTER[..], &[EARLIER]].concat());
+    recover_to_an_earlier_release(world);
+}
+
+fn recover_to_an_earlier_release(mut world: World) {
     world.put(OWNER, "note", &bytes(1, 100_000));
     world.put(OWNER, "note", b"small");
     world.run();
@@ -339,13 +349,13 @@ fn a_phone_of_an_earlier_release_recovers_and_gets_the_keys_once_it_says_that_it
         world.call(guardian, |node| node.answer(journal, question, true)).unwrap();
     }
     world.run_for(60_000);
-    // These forget their note that lists have begun.
     for guardian in &GUARDIANS[..3] {
         world.peers[*guardian].disk.wipe();
         world.restart(*guardian);
     }
     world.only(&GUARDIANS);
     world.run_for(60_000);
+    assert!(GUARDIANS.iter().all(|it| world.status(*it).awaits_upgrade));
     world.only(&[NEW]);
     world.run_for(60_000);
     assert_eq!(world.status(NEW).phase, Phase::Recovering);
@@ -354,6 +364,7 @@ fn a_phone_of_an_earlier_release_recovers_and_gets_the_keys_once_it_says_that_it
     world.run_for(60_000);
     assert!(world.done(NEW, recovery));
     assert_eq!(world.settled(NEW, "note"), [b"small"]);
+    assert!(!world.status(GUARDIANS[0]).awaits_upgrade);
 }
 
 #[test]

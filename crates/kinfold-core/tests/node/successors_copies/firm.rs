@@ -149,6 +149,73 @@ fn a_kept_orphan_gives_way_to_its_phones_later_write_but_the_owners_edit_does_no
 }
 
 #[test]
+fn a_kept_orphan_gives_way_though_its_phone_joins_before_it_hears_of_that() {
+    for later in [Some("later"), None] {
+        let mut world = with_orphans();
+        match later {
+            Some(pin) => _ = world.put(SECOND, "pin", pin.as_bytes()),
+            None => delete(&mut world, SECOND, "pin"),
+        }
+        let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+        world.propose(OWNER, Operation::AddDevice(phone));
+        wake(&mut world, &[OWNER]);
+        let orphan = orphans(&mut world, OWNER).remove(0);
+        world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
+        assert_eq!(world.get(OWNER, "pin", Scope::Latest).unwrap(), [b"new"]);
+        wake(&mut world, &[SECOND, OWNER, SECOND, OWNER]);
+        assert_eq!(shown(&mut world), [later.unwrap_or_default(), ""]);
+        assert_eq!(listed(&mut world), []);
+    }
+}
+
+#[test]
+fn an_orphan_that_is_kept_over_its_phones_later_edit_stays() {
+    let mut world = with_orphans();
+    world.put(SECOND, "pin", b"later");
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    wake(&mut world, &[OWNER]);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    assert_eq!(world.get(OWNER, "pin", Scope::Latest).unwrap(), [b"later"]);
+    let orphan = orphans(&mut world, OWNER).remove(0);
+    world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
+    wake(&mut world, &[SECOND, OWNER, SECOND, OWNER]);
+    assert_eq!(shown(&mut world), ["new", ""]);
+}
+
+#[test]
+fn a_joiners_film_is_copied_beside_its_orphan_and_saves_go_on() {
+    let (mut world, film) = (with_values(&[]), bytes(1, 600_000));
+    world.put(SECOND, "film", &film);
+    world.put(SECOND, "note", b"after it");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    found_alone(&mut world);
+    add(&mut world, SECOND);
+    assert!(world.settled(OWNER, "film") == [film]);
+    assert_eq!(listed(&mut world), []);
+    abandon(&mut world, SECOND).unwrap();
+    let saves = [OWNER, SECOND].map(|it| world.put(it, "photo", &bytes(2, 100_000)));
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    assert!(saves.iter().all(|it| world.acked(OWNER, *it)));
+    let another = world.call(OWNER, |node| node.put(&"another".into(), &bytes(3, 300_000)));
+    assert!(matches!(another, Err(Error::Full { .. })), "{another:?}");
+}
+
+#[test]
+fn a_phone_of_an_earlier_release_joins_only_if_all_orphans_are_its_own() {
+    for author in [SECOND, THIRD] {
+        let mut world = with_values(&[("pin", b"old")]);
+        world.put(author, "pin", b"new");
+        meet(&mut world, &[OWNER], &[author]);
+        found_alone(&mut world);
+        decide(&mut world, Node::discard_orphan);
+        let phone = world.enlist_earlier(SECOND);
+        let added = world.call(OWNER, |node| node.propose(Operation::AddDevice(phone)));
+        assert_eq!(is_refused(added.map(drop)), author == THIRD);
+    }
+}
+
+#[test]
 fn an_orphan_of_a_write_that_its_phone_has_replaced_ends_as_that_joins() {
     let mut world = with_orphans();
     delete(&mut world, SECOND, "pin");

@@ -17,7 +17,36 @@ impl From<bool> for Mark {
     }
 }
 
+/// Two flags in one byte, of which releases up to 0.9.0 wrote only the first.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(in crate::node) struct Flags(u8);
+
+impl Flags {
+    /// It has left the roster and only serves the commits.
+    pub(super) const RETIRED: u8 = 1;
+    /// As a guardian, it has seen an epoch in which every device reads lists (R5).
+    const LISTS_BEGUN: u8 = 2;
+
+    pub fn retired_if(is_retired: bool) -> Self {
+        Self(if is_retired { Self::RETIRED } else { 0 })
+    }
+
+    pub(super) fn clear(&mut self, flag: u8) {
+        self.0 &= !flag;
+    }
+}
+
 impl Record {
+    /// Whether writes may list hashes.
+    pub fn has_seen_lists_begin(&self) -> bool {
+        self.flags.0 & Flags::LISTS_BEGUN != 0
+    }
+
+    pub fn see_lists_begin(&mut self) {
+        self.0.flags.0 |= Flags::LISTS_BEGUN;
+    }
+
     /// Whether the data folder holds less than this record says. That goes on during a repair.
     pub fn is_behind(&self) -> bool {
         self.behind.0
@@ -25,7 +54,7 @@ impl Record {
 
     /// Whether it is out of the roster. A holder that has dropped the data is behind as well.
     pub fn has_left(&self) -> bool {
-        self.retired.0
+        self.flags.0 & Flags::RETIRED != 0
     }
 
     /// Whether it was a holder, and keeps only the commits.
@@ -68,7 +97,8 @@ impl Record {
 
     /// Notes that it is out of the roster, and has no more to do with the journal.
     pub fn retire(&mut self) {
-        (self.0.retired, self.0.seats, self.0.revoked) = (Mark(true), Vec::new(), Vec::new());
+        self.0.flags.0 |= Flags::RETIRED;
+        (self.0.seats, self.0.revoked) = (Vec::new(), Vec::new());
         if self.is_stale() {
             self.0.recall = Recall::StaleAndLeft;
         }
@@ -115,7 +145,7 @@ impl Record {
             mailboxes: std::mem::take(&mut self.0.mailboxes),
             noted: self.noted,
             chain,
-            retired: Mark(true),
+            flags: Flags(Flags::RETIRED),
             told_of_end_s: Some(told_s),
             ..RecordFields::new(self.role)
         };

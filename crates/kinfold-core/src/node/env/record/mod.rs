@@ -20,6 +20,7 @@ pub(in crate::node) use self::device::{
 pub(in crate::node) use self::guardian::{
     EarlierSeats, Grounds, GuardianFields, GuardianRecord, Notice,
 };
+pub(in crate::node) use self::marks::Flags;
 use self::marks::Mark;
 pub(in crate::node) use self::own::{Former, Intent, OpenOperation, Own};
 pub(in crate::node) use self::peers::CONTACTS_MAX;
@@ -65,8 +66,7 @@ pub(in crate::node) struct RecordFields {
     pub founding: Option<SeatKey>,
     /// The genesis that it has signed, until a quorum of guardians is known to hold it.
     pub genesis: Option<Box<Beginning>>,
-    /// It has left the roster and only serves the commits.
-    pub retired: Mark,
+    pub flags: Flags,
     /// Set once the identity has been deleted: when this phone last began to tell the mailboxes so.
     pub told_of_end_s: Option<u64>,
     /// A digest of what the owner's own journal notes about this phone's seats in this one.
@@ -143,7 +143,7 @@ impl RecordFields {
             recall: Recall::Whole,
             founding: None,
             genesis: None,
-            retired: Mark::default(),
+            flags: Flags::default(),
             told_of_end_s: None,
             noted: None,
             renamed: (0, 0),

@@ -1,6 +1,6 @@
 //! How a phone takes and loses its seats in one journal.
 
-use super::{DeviceFields, DeviceRecord, Notice, ReadOnly, Recall, Record, RecordFields};
+use super::{DeviceFields, DeviceRecord, Flags, Notice, ReadOnly, Recall, Record, RecordFields};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::roster::{Circle, Epoch};
@@ -61,7 +61,8 @@ impl Record {
     /// It has asked for `seat`. A phone that had left comes back in this `role`.
     pub fn await_seat(&mut self, role: Role, seat: SeatKey) {
         let notice = self.guardian.notice.filter(|_| role == Role::Friend && !self.has_left());
-        if std::mem::take(&mut self.0.retired.0) {
+        if self.has_left() {
+            self.0.flags.clear(Flags::RETIRED);
             (self.0.role, self.0.guardian.0.free_at_s) = (role, None);
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
             let DeviceFields { needs_base, written, orphaned, unsure, .. } =

@@ -4,6 +4,7 @@
 //! show as replaced stays: chunks may get their value years later, and a fact that this device cannot
 //! open may be one that another device can.
 
+mod hiding;
 mod packed;
 mod positions;
 mod steps;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::hiding::Hiding;
 use self::positions::Positions;
 use crate::journal::{Cut, Journal, Place, Spans};
 use crate::limits::COMPACTION_SPANS_MAX;
@@ -43,6 +45,8 @@ pub(in crate::node) struct Finds {
     is_recount: bool,
     /// By branch: the last copy from a former identity that is settled or pending (R20).
     pub copies: Cut,
+    /// Each replaced write whose list is all that [hides](hiding) a settled one, and that one.
+    hides: Vec<[Place; 2]>,
 }
 
 type ByLog = BTreeMap<LogId, Positions>;
@@ -71,7 +75,7 @@ impl Survey {
                 return Ok(false);
             }
         }
-        Ok(true)
+        self.leaves_hidden(journal, rows, compaction)
     }
 
     /// Whether the fact at `place` in a bulk lane is a write in the index, a chunk of one, or released.
@@ -81,25 +85,33 @@ impl Survey {
             || self.finds.dead.get(&branch).is_some_and(|dead| dead.has(seq))
     }
 
-    /// The first `most` spans of `branch` that can go and are not in `named`. Of the copies, only
-    /// those that are `free` can.
+    /// Whether the fact at `place` is replaced and still held. Of the copies, only those that are `free` count.
+    fn can_go(&self, journal: &Journal, Place { branch, seq }: Place, free: &Cut) -> bool {
+        let log = journal.root.branches[branch].tip.log;
+        self.finds.dead.get(&branch).is_some_and(|dead| dead.has(seq))
+            // A thief's write may share its chunks with a value that is needed.
+            && !has(&self.finds.needed, log, seq)
+            && !has(&self.released, log, seq)
+            && (seq <= free.get(branch) || self.finds.copies.get(branch) < seq)
+    }
+
+    /// The first `most` spans of `branch` that can go and are not in `named`.
     fn spans(
         &self,
         journal: &Journal,
         branch: usize,
-        (named, free): (&Named, &Cut),
+        (named, free, hiding): (&Named, &Cut, &Hiding),
         most: usize,
     ) -> Vec<Span> {
         let (log, mut spans) = (journal.root.branches[branch].tip.log, Vec::<Span>::new());
-        // A thief's write may share its chunks with a value that is needed.
-        let stays = |seq| {
-            has(&self.finds.needed, log, seq)
-                || has(&self.released, log, seq)
-                || named.get(&log).is_some_and(|named| named.has(seq))
-                || (free.get(branch) < seq && seq <= self.finds.copies.get(branch))
+        let goes = |&seq: &u64| {
+            self.can_go(journal, Place { branch, seq }, free)
+                && !hiding.staying.contains(&(branch, seq))
+                && (named.get(&log).is_none_or(|named| !named.has(seq))
+                    || hiding.again.contains(&(branch, seq)))
         };
         let dead = self.finds.dead.get(&branch).into_iter().flat_map(Positions::iter);
-        for seq in dead.filter(|seq| !stays(*seq)) {
+        for seq in dead.filter(goes) {
             if let Some(last) = spans.last_mut().filter(|last| last.end() == seq) {
                 last.count += 1;
             } else if spans.len() < most {
@@ -149,13 +161,17 @@ impl Owner<'_> {
         named: &Named,
         terms: u64,
     ) -> Result<Compaction> {
-        let mut room = COMPACTION_SPANS_MAX;
+        let free = self.without_unsent_twins(journal, survey)?;
+        let (mut room, mut hiding) = (COMPACTION_SPANS_MAX, survey.hiding(journal, named, &free));
         loop {
-            let compaction =
-                Compaction { terms, logs: self.plan_logs(journal, survey, named, room)? };
+            let logs = self.plan_logs(journal, survey, (named, &free, &hiding), room)?;
+            let compaction = Compaction { terms, logs };
             match compaction.spans_that_fit() {
                 Some(fewer) if room > 0 => room = fewer,
-                _ => return Ok(compaction),
+                _ if survey.leaves_hidden(journal, &mut self.env.rows, &compaction)? => {
+                    return Ok(compaction);
+                }
+                _ => hiding = survey.hiding_as_it_is(journal),
             }
         }
     }
@@ -165,7 +181,7 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
         survey: &Survey,
-        named: &Named,
+        bounds: (&Named, &Cut, &Hiding),
         mut room: usize,
     ) -> Result<Vec<(Head, Vec<Span>)>> {
         let log_of = |place: &Place| journal.root.branches[place.branch].tip.log;
@@ -179,9 +195,8 @@ impl Owner<'_> {
                 .into_iter()
                 .map(|head| (head, Vec::new())),
         );
-        let free = self.without_unsent_twins(journal, survey)?;
         for place in places {
-            let spans = survey.spans(journal, place.branch, (named, &free), room);
+            let spans = survey.spans(journal, place.branch, bounds, room);
             if !spans.is_empty() {
                 room -= spans.len();
                 logs.insert(journal.head_at(&mut self.env.rows, place)?, spans);

@@ -12,17 +12,18 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::judging::{Kind, Source};
+use super::kept::Kept;
 use super::origin::{Origin, Original, Rank, SaveId};
 use super::placing::ENDING;
 use super::planning::Plan;
-use super::{Copying, PAGE_KEYS, latest};
+use super::{Copied, Copying, PAGE_KEYS, latest};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
 use crate::node::Owner;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::index::RESERVED;
-use crate::node::owner::values::write::Lost;
+use crate::node::owner::values::write::{Budget, Lost};
 use crate::node::owner::values::writes::Keys;
 use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Scope, Version};
 
@@ -31,7 +32,7 @@ pub(super) const VALUES: &str = "kinfold:doubted";
 pub(super) const DELETES: &str = "kinfold:doubted-deletes";
 pub(super) const NOTES: &str = "kinfold:doubts";
 /// In the name of a write that is not firm, it stands before the hash.
-const OPEN: &str = "open/";
+pub(super) const OPEN: &str = "open/";
 
 /// The note of a write that is set aside. Both have the same name.
 #[derive(Serialize, Deserialize)]
@@ -60,10 +61,12 @@ impl Doubt {
 
 impl<'a> Mutation<'a> {
     /// What a save has that repeats this one, and the former write that it then takes the place of.
-    pub(in crate::node::owner) fn into_kept(self) -> (Value<'a>, Option<SaveId>) {
+    pub(in crate::node::owner) fn into_kept(self) -> (Value<'a>, Option<Kept>) {
         match self.context {
             DELETES => (Value::Deleted, None),
-            VALUES => (self.value, open_name(self.name)),
+            VALUES => {
+                (self.value, open_name(self.name).map(|it| Kept::new(it, self.origin.as_ref())))
+            }
             _ => (self.value, None),
         }
     }
@@ -157,6 +160,42 @@ impl Owner<'_> {
         Ok(keys)
     }
 
+    /// The phones whose puts and deletes are or were set aside under names with that `part`.
+    pub(super) fn authors_set_aside(
+        &mut self,
+        journal: &Journal,
+        part: &str,
+    ) -> Result<BTreeSet<PeerKey>> {
+        let mut authors = BTreeSet::new();
+        for Entry { key, .. } in
+            self.entries(journal, NOTES, "", None, usize::MAX, Scope::History)?
+        {
+            if key.name.contains(part) {
+                authors.extend(self.doubt(journal, &key.name)?.map(|it| it.device));
+            }
+        }
+        Ok(authors)
+    }
+
+    /// The room that the orphans of writes which were not firm still take. Such a value needs its room again as
+    /// it is copied or kept, and may be a thief's. So saves may pass the quota by that much.
+    pub(in crate::node::owner) fn open_bytes(&mut self, journal: &Journal) -> Result<u64> {
+        let (mut keys, mut puts, mut bytes) = (Keys::at(journal, VALUES, ""), Vec::new(), 0);
+        while let Some(aside) = keys.key(&mut self.env.rows)?.filter(|it| it.context == VALUES) {
+            if open_name(&aside.name).is_some() {
+                let newest = keys.newest(&mut self.env.rows)?;
+                self.visit_history(journal, &aside, newest, |it| {
+                    puts.extend(it.bytes.map(|bytes| (it.place, bytes)));
+                })?;
+            }
+            keys.skip();
+        }
+        for (place, its_bytes) in puts {
+            bytes += if journal.is_released(&mut self.env.rows, place)? { 0 } else { its_bytes };
+        }
+        Ok(bytes)
+    }
+
     fn visit_set_aside(
         &mut self,
         journal: &Journal,
@@ -236,13 +275,13 @@ impl Owner<'_> {
         mut former: Option<&mut Journal>,
         successor: &mut Journal,
     ) -> Result<()> {
-        let (mut after, mut lists) = (None, None);
+        let (mut after, mut lists, mut marks) = (None, None, None);
         loop {
             let page = self.doubted(successor, "", after.as_deref(), PAGE_KEYS)?;
             let Some(last) = page.last() else { return Ok(()) };
             after = Some(last.key.name.clone());
             let mut doubted = Vec::new();
-            for Entry { key, .. } in page {
+            for Entry { key, versions, .. } in page {
                 let is_over = match open_name(&key.name) {
                     Some(name) => {
                         let lists = match &mut lists {
@@ -251,6 +290,16 @@ impl Owner<'_> {
                         };
                         lists.state_of(&[name]) == Some(SaveState::Acknowledged)
                             || self.has_owner_saved_since(successor, &key.name)?
+                            || (key.context == DELETES && {
+                                let marks = match &mut marks {
+                                    Some(marks) => marks,
+                                    none => none.insert(
+                                        self.read_marks(successor, "", Scope::Settled)?
+                                            .unwrap_or_default(),
+                                    ),
+                                };
+                                self.is_brought(successor, marks, (&key.name, name), &versions[0])?
+                            })
                     }
                     None => self.has_owner_replaced(successor, &key.name)?,
                 };
@@ -268,6 +317,22 @@ impl Owner<'_> {
                 })?;
             }
         }
+    }
+
+    /// Whether its phone [has brought](Copied::has_brought) the delete of that `orphan`. One that this journal has inherited from
+    /// the former is of other logs than those that the `marks` name.
+    fn is_brought(
+        &mut self,
+        journal: &Journal,
+        marks: &Copied,
+        (name, delete): (&str, SaveId),
+        orphan: &Version,
+    ) -> Result<bool> {
+        let Some(Doubt { device, original, .. }) = self.doubt(journal, name)? else {
+            return Ok(false);
+        };
+        Ok(marks.has_brought(journal, device, original)
+            && self.original_of(journal, &orphan.save)?.is_some_and(|it| it.id == delete.alias()))
     }
 
     /// Whether the owner has written an orphan's key after it was listed, and that is settled. As in R11, that ends it.
@@ -394,15 +459,25 @@ impl Copying<'_, '_> {
     /// Saves a value of `key` as one in doubt, unless that has been done.
     pub(super) fn set_aside(&mut self, key: &Key, value: &Source) -> Result<()> {
         let doubt = Doubt::new(key, &value.version);
-        self.write_doubt(&key_in_doubt(key, value), value, &doubt, None)
+        self.write_doubt(&key_in_doubt(key, value), value, &doubt, Origin::default())
     }
 
-    /// Saves an orphan for a write of `key` that is not firm.
-    pub(super) fn set_open_aside(&mut self, key: &Key, write: &Source) -> Result<()> {
+    /// Saves an orphan for a write of `key` that is not firm. If this device `knows_all` that the key shows, the
+    /// orphan [notes that](super::kept).
+    pub(super) fn set_open_aside(
+        &mut self,
+        key: &Key,
+        write: &Source,
+        knows_all: bool,
+    ) -> Result<()> {
         let mut alias = Original::of(write.version.save, None);
         alias.id = write.first_name().alias();
-        let doubt = Doubt::new(key, &write.version);
-        self.write_doubt(&key_of_open(key, write), write, &doubt, Some(alias))
+        let mut origin = Origin { original: Some(alias), ends: Vec::new() };
+        if knows_all && write.kind == Kind::Put {
+            self.owner.seal(self.successor)?;
+            origin.ends.push(self.owner.digest_of_shown(self.successor, key)?);
+        }
+        self.write_doubt(&key_of_open(key, write), write, &Doubt::new(key, &write.version), origin)
     }
 
     /// Copies what the former journal has set aside under `key`.
@@ -415,7 +490,8 @@ impl Copying<'_, '_> {
         if let Some(value) = plan.values.iter().chain(&plan.doubted).chain(&plan.orphans).next()
             && let Some(doubt) = self.read(|owner, former| owner.doubt(former, &key.name))?
         {
-            self.write_doubt(key, value, &doubt, Some(Original::of(value.version.save, None)))?;
+            let original = Some(Original::of(value.version.save, None));
+            self.write_doubt(key, value, &doubt, Origin { original, ends: Vec::new() })?;
             self.pass.count += 1;
         }
         Ok(())
@@ -426,18 +502,30 @@ impl Copying<'_, '_> {
         aside: &Key,
         source: &Source,
         doubt: &Doubt,
-        original: Option<Original>,
+        origin: Origin,
     ) -> Result<()> {
         if self.relies_on_key(aside)? {
             return Ok(());
         }
+        self.owner.state.budget = Budget::Left;
+        let written = self.write_with_note(aside, source, doubt, origin);
+        self.owner.state.budget = Budget::Quota;
+        written
+    }
+
+    fn write_with_note(
+        &mut self,
+        aside: &Key,
+        source: &Source,
+        doubt: &Doubt,
+        origin: Origin,
+    ) -> Result<()> {
         if aside.context == VALUES {
             self.owner.check_value_fits(self.successor, source.version.bytes)?;
         }
         let note = Key::new(NOTES, &aside.name);
         let note = self.write_own_in((ENDING, Lane::Main), &note, &encode(doubt), Vec::new())?;
-        self.copy(ENDING, aside, source, Origin { original, ends: Vec::new() }, vec![note])
-            .map(drop)
+        self.copy(ENDING, aside, source, origin, vec![note]).map(drop)
     }
 
     fn settle_doubt(&mut self, aside: &Key) -> Result<()> {

@@ -47,8 +47,8 @@ pub(super) struct Verdict {
     pub has_hidden: bool,
     /// Every write of the key.
     pub history: Vec<Write>,
-    /// Those that are not firm.
-    pub infirm: Vec<Write>,
+    /// The facts among which the firm ones are.
+    cut: Cut,
     /// The last firm one in each branch.
     firm: Vec<Write>,
 }
@@ -61,6 +61,14 @@ impl Source {
 }
 
 impl Verdict {
+    pub fn firm_history(&self) -> impl Iterator<Item = &Write> {
+        self.history.iter().filter(|it| self.cut.has(it.place))
+    }
+
+    pub fn infirm_history(&self) -> impl Iterator<Item = &Write> + Clone {
+        self.history.iter().filter(|it| !self.cut.has(it.place))
+    }
+
     fn keeps(&self, name: SaveId) -> bool {
         self.current.iter().any(|it| it.names.contains(&name))
     }
@@ -103,7 +111,8 @@ impl Owner<'_> {
         for write in &newest {
             verdict.firm.extend(self.write_within(former, key, write, &cut)?);
         }
-        let (mut standing, below) = self.rank(former, verdict.firm.clone())?;
+        let (mut standing, mut below) = self.rank(former, verdict.firm.clone())?;
+        self.add_spared(former, key, &mut standing, &mut below)?;
         self.drop_ended_copies(former, key, below, [&mut standing, &mut Vec::new()])?;
         let values = self.versions(former, distinct_puts(former, &standing))?;
         verdict.current = values.into_iter().map(|it| verdict.source(it, Kind::Put)).collect();
@@ -119,8 +128,7 @@ impl Owner<'_> {
                 open.push(write.clone());
             }
         }
-        verdict.replaced = replaced;
-        verdict.infirm = verdict.history.iter().filter(|it| !cut.has(it.place)).cloned().collect();
+        (verdict.replaced, verdict.cut) = (replaced, cut);
         self.judge_open(former, open, &mut verdict)?;
         Ok(verdict)
     }
@@ -198,24 +206,6 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// The put with that `name`, if it is replaced by one of the last firm writes that `is_new`.
-    pub(super) fn newly_replaced(
-        &mut self,
-        former: &Journal,
-        verdict: &Verdict,
-        name: SaveId,
-        is_new: impl Fn(&Write) -> bool,
-    ) -> Result<Option<Original>> {
-        let new = Vec::from_iter(verdict.firm.iter().filter(|it| is_new(it)).cloned());
-        let branches = verdict.history.chunk_by(|a, b| a.place.branch == b.place.branch).count();
-        for write in verdict.history.iter().filter(|it| it.names().any(|it| it == name)) {
-            if self.is_dismissed(former, write, &new, branches)? {
-                return Ok(Some(Original::of(write.head(former), write.originals().last())));
-            }
-        }
-        Ok(None)
-    }
-
     /// The rank of a copy of `source`. What that lists by hash counts as an ancestor.
     pub(super) fn rank_of_copy(&mut self, former: &Journal, source: &Source) -> Result<Rank> {
         if let Some(original) = source.write.as_ref().and_then(Write::copy_of) {
@@ -249,18 +239,6 @@ impl Owner<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Whether `by` descends from the write `head` at `place`, lists it, or follows a rider for it (R5).
-    fn replaces(
-        &mut self,
-        former: &Journal,
-        by: &Write,
-        place: Place,
-        head: &Head,
-    ) -> Result<bool> {
-        let below = former.closure(&mut self.env.rows, by.place)?.ancestors;
-        Ok(below.has(place) || by.lists_hash(head.fact) || self.has_rider(former, head, &below)?)
     }
 
     /// Whether the `original` of a copy is replaced for good, though the index may no longer have it.

@@ -20,7 +20,7 @@ pub(super) const MARKS: &str = "kinfold:copied";
 /// The end of a mark's name. Those of 0.8.0 lack it, and follow only the copies of their own pass.
 const FOLLOWS_ALL: &str = "/all";
 /// It stands before that, if the pass has left out a write that may yet turn firm.
-const PASSED_OVER: &str = "/over";
+pub(super) const PASSED_OVER: &str = "/over";
 
 /// Facts of the former journal up to which a device has copied their logs. A position would not do,
 /// since a log may have forked (R2).
@@ -41,7 +41,7 @@ pub(in crate::node) struct Copied {
     old: BTreeSet<Head>,
     first_old: BTreeSet<Head>,
     /// Those of the settled marks, each with the phone that has saved it.
-    settled: Vec<(PeerKey, Head)>,
+    pub(super) settled: Vec<(PeerKey, Head)>,
     /// Whether one is this phone's.
     pub has_own: bool,
     /// The marks themselves, and their grounds.
@@ -133,9 +133,19 @@ impl Owner<'_> {
         former: JournalId,
         scope: Scope,
     ) -> Result<Option<Copied>> {
-        let (prefix, phone) = (former.to_string(), self.env.card()?.contact.key);
+        self.read_marks(successor, &former.to_string(), scope)
+    }
+
+    /// The same for the marks whose names have a `prefix`.
+    pub(super) fn read_marks(
+        &mut self,
+        successor: &Journal,
+        prefix: &str,
+        scope: Scope,
+    ) -> Result<Option<Copied>> {
+        let phone = self.env.card()?.contact.key;
         let mut copied = None::<Copied>;
-        for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
+        for entry in self.entries(successor, MARKS, prefix, None, usize::MAX, scope)? {
             for version in &entry.versions {
                 let Some(mark) = self.grounded::<Mark>(successor, version, scope)? else {
                     continue;
@@ -201,8 +211,7 @@ impl Copying<'_, '_> {
     ) -> Result<bool> {
         let (reach, rows) = (&self.reach, &mut self.owner.env.rows);
         let mut hiding = verdict
-            .infirm
-            .iter()
+            .infirm_history()
             .filter(|it| it.fact != save.fact && reach.first_old.has(it.place));
         // The founder's own were firm then, even if they are orphans now.
         Ok(is_within(self.former, rows, &reach.first_old, save)?

@@ -10,6 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::kept::Kept;
 use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
@@ -174,7 +175,8 @@ impl Mutation<'_> {
         let is_end =
             self.value.bytes().is_none() && self.dismissed.as_ref().is_some_and(Vec::is_empty);
         let is_reserved = self.context.starts_with(RESERVED);
-        self.origin.as_ref().is_some_and(|it| it.original.is_some() || is_reserved || is_end)
+        let origin = self.origin.as_ref().filter(|it| !it.is_kept());
+        origin.is_some_and(|it| it.original.is_some() || is_reserved || is_end)
     }
 }
 
@@ -187,16 +189,6 @@ impl Write {
     /// The names of that save.
     pub fn originals(&self) -> impl Iterator<Item = SaveId> {
         self.copy_of().into_iter().flat_map(Original::names)
-    }
-
-    /// The former save whose orphan it has kept. That comes first in its ends, and twice.
-    pub fn kept(&self) -> Option<SaveId> {
-        match self.origin.as_ref()? {
-            Origin { original: None, ends } if self.bytes.is_some() => {
-                ends.first().copied().filter(|it| ends.get(1) == Some(it))
-            }
-            _ => None,
-        }
     }
 
     /// The hashes by which a further successor may know it.
@@ -258,13 +250,14 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
         dismissed: Option<&Dismissed>,
-        kept: Option<SaveId>,
+        kept: Option<Kept>,
         plain: &mut Vec<u8>,
     ) -> Result<()> {
         let seat = self.env.device(journal).map(|it| it.number);
         let is_at_risk =
             |it: Place| !journal.root.settled.has(it) && Some(journal.seat_at(it)) != seat;
-        let mut ends = Vec::from_iter(kept.into_iter().flat_map(|it| [it, it]));
+        let origin = kept.map(|it| self.origin_of(journal, key, it)).transpose()?;
+        let Origin { original, mut ends } = origin.unwrap_or_default();
         if journal.branches().any(|(tip, _)| is_at_risk(tip))
             && let newest = self.newest(journal, key)?
             && newest.iter().any(|it| is_at_risk(it.place) && it.copy_of().is_some())
@@ -274,8 +267,8 @@ impl Owner<'_> {
             ends.extend(copies.flat_map(Write::originals));
         }
         if dismissed.is_some() && !ends.is_empty() {
-            ends.truncate(ENDS_MAX);
-            encode_into(plain, &Origin { original: None, ends });
+            ends.truncate(ENDS_MAX - TRAILING_ENDS);
+            encode_into(plain, &Origin { original, ends });
         }
         Ok(())
     }

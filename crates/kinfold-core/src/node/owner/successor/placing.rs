@@ -3,11 +3,14 @@
 //! A write replaces the writes of its key that it descends from. So a copy that must stand beside
 //! another value goes into one of the device's *side streams*, which follow nothing but each other.
 
+use std::collections::BTreeMap;
+
 use super::Copying;
 use super::doubts::DELETES;
 use super::judging::{Kind, Source};
 use super::marks::MARKS;
 use super::origin::{ENDS_MAX, Origin, Original, SaveId, TRAILING_ENDS};
+use super::planning::Plan;
 use crate::ids::encode_into;
 use crate::journal::Cut;
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
@@ -23,6 +26,9 @@ const OWN: usize = 0;
 /// The side stream that ends copies and sets values aside. None of its values shows, so its writes replace none.
 pub(super) const ENDING: usize = COPIED_VALUES_MAX + 1;
 const _: () = assert!(ENDING <= LogId::SIDES_MAX);
+
+/// More than a write of a pass costs against the quota, besides its key, its value and its ends.
+const WRITE_BYTES_MAX: u64 = 512;
 
 /// What a fact of a pass holds.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,17 +48,11 @@ impl Copying<'_, '_> {
         values: &[Source],
         ends: &[SaveId],
     ) -> Result<()> {
-        // The pass's list ends the rest.
-        let ends = &ends[..ends.len().min(ENDS_MAX - TRAILING_ENDS)];
+        let ends = fitting(ends);
         if values.is_empty() && ends.is_empty() {
             return Ok(());
         }
-        let is_ended = |it: &Write| it.originals().any(|of| ends.contains(&of));
-        // A copy dismisses nothing, so a write that does must stay.
-        let staying = Vec::from_iter(held.iter().filter(|it| {
-            (it.bytes.is_some() && !is_ended(it))
-                || it.dismissed.as_ref().is_none_or(|it| !it.is_empty())
-        }));
+        let staying = staying(held, ends);
         let own = staying.is_empty().then_some(OWN);
         let mut streams = Vec::from_iter(own);
         if values.len() > streams.len() {
@@ -63,14 +63,10 @@ impl Copying<'_, '_> {
         for value in rest {
             self.set_aside(key, value)?;
         }
-        let (mut parents, mut below) = (Vec::new(), Vec::new());
-        if own.is_some() {
-            parents.extend(self.owner.seen(self.successor)?);
-            let followed = held.iter().filter(|it| self.may_follow(it.place));
-            parents.extend(followed.map(|it| it.head(self.successor)));
-        }
+        let parents = if own.is_some() { self.parents_over(held.iter())? } else { Vec::new() };
+        let mut below = Vec::new();
         let [first, others @ ..] = values else {
-            return self.end(own.unwrap_or(ENDING), key, ends, parents);
+            return self.end((own.unwrap_or(ENDING), Lane::Main), key, ends, parents);
         };
         // Values are ordered by their number of ancestors. So each follows all that the later ones
         // do, and at least one fact of its own log.
@@ -83,6 +79,40 @@ impl Copying<'_, '_> {
         }
         let origin = Origin { original: None, ends: ends.into() };
         self.copy(streams[0], key, first, origin, [parents, below].concat()).map(drop)
+    }
+
+    /// Writes the one copy or end of each of the `plans` as a run of this device's own stream, the ends last.
+    pub(super) fn write_together(&mut self, plans: &BTreeMap<Key, Plan>) -> Result<()> {
+        let values = || plans.iter().filter_map(|(key, it)| Some((key, it, it.values.first()?)));
+        let origin = |it: &Plan| Origin { original: None, ends: fitting(&it.ends()).into() };
+        let log = (OWN, values().map(|it| lane_of(it.2)).max().unwrap_or(Lane::Main));
+        let mut bytes = values().map(|it| it.2.version.bytes).sum();
+        for (Key { context, name }, plan) in plans {
+            bytes += (context.len() + name.len() + size_of_val(&origin(plan).ends[..])) as u64;
+            bytes += WRITE_BYTES_MAX;
+        }
+        if values().next().is_some() {
+            self.check_can_copy(values().map(|it| it.2), bytes)?;
+        }
+        let parents = self.parents_over(plans.values().flat_map(|it| &it.held))?;
+        let chunks = values().map(|it| self.copy_chunks(OWN, it.2, &parents));
+        let chunks = chunks.collect::<Result<Vec<_>>>()?;
+        self.owner.seal(self.successor)?;
+        for ((key, plan, value), spans) in values().zip(chunks) {
+            self.write_copy(log, key, (value, spans), origin(plan), parents.clone())?;
+        }
+        for (key, plan) in plans.iter().filter(|(_, it)| it.values.is_empty()) {
+            self.end(log, key, &origin(plan).ends, parents.clone())?;
+        }
+        Ok(())
+    }
+
+    /// The parents of a write in this device's own stream that takes the place of those `held`.
+    fn parents_over<'a>(&mut self, held: impl Iterator<Item = &'a Write>) -> Result<Vec<Head>> {
+        let mut parents = self.owner.seen(self.successor)?;
+        let followed = held.filter(|it| self.may_follow(it.place));
+        parents.extend(followed.map(|it| it.head(self.successor)));
+        Ok(parents)
     }
 
     /// The side streams in which a write of `key` replaces none of the `staying` writes, nor a twin of one.
@@ -128,11 +158,11 @@ impl Copying<'_, '_> {
         Ok(())
     }
 
-    fn end(&mut self, stream: usize, key: &Key, ends: &[SaveId], parents: Vec<Head>) -> Result<()> {
+    fn end(&mut self, log: Log, key: &Key, ends: &[SaveId], parents: Vec<Head>) -> Result<()> {
         if !ends.is_empty() {
             let (origin, now_s) =
                 (Origin { original: None, ends: ends.into() }, self.owner.env.now.wall_s);
-            self.write((stream, Lane::Main), (key, Value::Deleted), now_s, &origin, parents)?;
+            self.write(log, (key, Value::Deleted), now_s, &origin, parents)?;
         }
         Ok(())
     }
@@ -144,39 +174,71 @@ impl Copying<'_, '_> {
         stream: usize,
         key: &Key,
         source: &Source,
-        mut origin: Origin,
+        origin: Origin,
         parents: Vec<Head>,
     ) -> Result<Option<Head>> {
-        let (log, version, mut spans) = ((stream, lane_of(source)), &source.version, Vec::new());
+        let log = (stream, lane_of(source));
+        if log.1 == Lane::Bulk {
+            let bytes = source.version.bytes + size_of_val(&origin.ends[..]) as u64;
+            self.check_can_copy([source].into_iter(), bytes)?;
+        }
+        let spans = self.copy_chunks(stream, source, &parents)?;
+        let before = self.tip(log);
+        self.write_copy(log, key, (source, spans), origin, parents).map(|()| before)
+    }
+
+    /// Fails unless all `values` can be read, and `bytes` fit. No compaction finds chunks that no write names.
+    fn check_can_copy<'a>(
+        &mut self,
+        mut values: impl Iterator<Item = &'a Source>,
+        bytes: u64,
+    ) -> Result<()> {
+        self.owner.check_value_fits(self.successor, bytes)?;
+        values.try_for_each(|it| {
+            chunks_of(it).try_for_each(|at| self.chunk(&it.version, at).map(drop))
+        })
+    }
+
+    /// Copies the chunks of `source`, if it is large.
+    fn copy_chunks(
+        &mut self,
+        stream: usize,
+        source: &Source,
+        parents: &[Head],
+    ) -> Result<Vec<Span>> {
+        let (log, mut spans) = ((stream, lane_of(source)), Vec::new());
+        for index in chunks_of(source).filter(|_| log.1 == Lane::Bulk) {
+            let parents = if index == 0 { parents.into() } else { Vec::new() };
+            let chunk = self.chunk(&source.version, index)?;
+            Span::extend(&mut spans, self.write_fact(log, Content::Chunk, &chunk, parents)?.seq);
+            self.owner.env.shed_news(self.successor)?;
+        }
+        Ok(spans)
+    }
+
+    /// Writes the last fact of a copy, whose chunks are at `spans`.
+    fn write_copy(
+        &mut self,
+        log: Log,
+        key: &Key,
+        (source, spans): (&Source, Vec<Span>),
+        mut origin: Origin,
+        parents: Vec<Head>,
+    ) -> Result<()> {
+        let version = &source.version;
         let whole;
         let value = if source.kind == Kind::Delete {
             Value::Whole(&[])
-        } else if log.1 == Lane::Main {
+        } else if spans.is_empty() {
             whole = self.chunk(version, 0)?;
             Value::Whole(&whole)
         } else {
-            // No compaction finds chunks that no write names.
-            let chunks = 0..version.bytes.div_ceil(CHUNK_BYTES as u64);
-            self.owner.check_value_fits(
-                self.successor,
-                version.bytes + size_of_val(&origin.ends[..]) as u64,
-            )?;
-            chunks.clone().try_for_each(|index| self.chunk(version, index).map(drop))?;
-            for index in chunks {
-                let parents = if index == 0 { parents.clone() } else { Vec::new() };
-                let chunk = self.chunk(version, index)?;
-                Span::extend(
-                    &mut spans,
-                    self.write_fact(log, Content::Chunk, &chunk, parents)?.seq,
-                );
-            }
             Value::Chunks { bytes: version.bytes, spans }
         };
-        let before = self.tip(log);
         let rank = self.read(|owner, former| owner.rank_of_copy(former, source))?;
         origin.original.get_or_insert(Original::of(version.save, source.first)).rank = Some(rank);
-        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
-        Ok(before)
+        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)
+            .map(drop)
     }
 
     fn chunk(&mut self, version: &Version, index: u64) -> Result<Vec<u8>> {
@@ -250,6 +312,24 @@ impl Copying<'_, '_> {
         self.pass.tips.insert(log, head);
         Ok(head)
     }
+}
+
+/// Those `held` writes that a write with these `ends` must not replace. A copy dismisses nothing, so a write that does is one.
+pub(super) fn staying<'a>(held: &'a [Write], ends: &[SaveId]) -> Vec<&'a Write> {
+    let is_ended = |it: &Write| it.originals().any(|of| fitting(ends).contains(&of));
+    Vec::from_iter(held.iter().filter(|it| {
+        (it.bytes.is_some() && !is_ended(it))
+            || it.dismissed.as_ref().is_none_or(|it| !it.is_empty())
+    }))
+}
+
+/// The `ends` that fit in a write. The pass's list ends the rest.
+fn fitting(ends: &[SaveId]) -> &[SaveId] {
+    &ends[..ends.len().min(ENDS_MAX - TRAILING_ENDS)]
+}
+
+fn chunks_of(value: &Source) -> std::ops::Range<u64> {
+    0..value.version.bytes.div_ceil(CHUNK_BYTES as u64)
 }
 
 fn lane_of(value: &Source) -> Lane {

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Copying;
 use super::doubts::{self, is_aside};
 use super::judging::{Kind, Source, Verdict};
 use super::origin::SaveId;
+use super::placing::staying;
+use super::{Copied, Copying};
 use crate::journal::Place;
 use crate::node::owner::values::writes::Write;
 use crate::{Key, Result, SaveState, Scope, Version};
@@ -34,6 +35,33 @@ pub(super) struct Plan {
     pub is_safe: bool,
     /// Whether a replaced save may live on as a value in doubt there. Only the list follows the copy of that.
     pub awaits_doubts: bool,
+    /// Whether only pending facts account for some firm value.
+    awaits_copy: bool,
+    /// The firm writes that are of [batches](super::batches), and that no settled list or tally has.
+    pub batches: Vec<Place>,
+    /// Whether one is a delete, so that a replaced save may live on under another key.
+    pub has_moved: bool,
+    /// Whether this device holds as firm all that the successor has of the key, and all that this lists.
+    /// Only then does it know that nothing there has replaced its orphans.
+    pub knows_all: bool,
+}
+
+impl Plan {
+    pub fn ends(&self) -> Vec<SaveId> {
+        [&self.outdated[..], &self.unheard].concat()
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !(self.values.is_empty() && self.outdated.is_empty() && self.unheard.is_empty())
+    }
+
+    /// Whether a write in the device's own stream is the most that it takes to make the key safe.
+    pub fn is_one_write(&self) -> bool {
+        !(self.awaits_copy || self.awaits_doubts)
+            && self.doubted.is_empty()
+            && self.values.len() < 2
+            && (!self.has_writes() || staying(&self.held, &self.ends()).is_empty())
+    }
 }
 
 /// The former saves that a key's writes have copied or ended, each with the fact that says so.
@@ -45,7 +73,7 @@ impl Copying<'_, '_> {
         let brought = self.reach.brought.clone();
         let verdict = self.read(|owner, former| owner.judge(former, key, shown, &brought))?;
         let newest = self.owner.newest(self.successor, key)?;
-        let (mut held, orphans) =
+        let (held, orphans) =
             self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
         let known = self.known(key, newest, &held)?;
         // A device that has left no mark held saves of this key that this one lacks.
@@ -57,6 +85,7 @@ impl Copying<'_, '_> {
         for source in &verdict.current {
             let state = self.account_for(key, source, &verdict, &known)?;
             plan.is_safe &= state == Some(SaveState::Acknowledged);
+            plan.awaits_copy |= state == Some(SaveState::Pending);
             if state.is_none() {
                 match is_behind || self.is_in_doubt(source.version.save)? {
                     true => plan.doubted.push(source.clone()),
@@ -65,8 +94,11 @@ impl Copying<'_, '_> {
             }
         }
         for source in &verdict.open {
+            let Version { device, save, .. } = source.version;
+            let is_brought = |it: &Copied| it.has_brought(self.successor, device, save);
             // A discard that is not firm ends no orphan.
-            if (is_aside(key) && source.kind == Kind::Delete)
+            if (source.kind == Kind::Delete
+                && (is_aside(key) || self.pass.copied.as_ref().is_some_and(is_brought)))
                 || self.account_for(key, source, &verdict, &known)?.is_some()
             {
                 continue;
@@ -76,8 +108,13 @@ impl Copying<'_, '_> {
                 plan.orphans.push(source.clone());
             }
         }
-        for write in &mut held {
-            self.regard_kept_as_copy(write, &verdict, &plan.values)?;
+        plan.knows_all = !plan.orphans.is_empty() && self.knows_all(&verdict, &known)?;
+        for write in verdict.firm_history().filter(|it| it.is_of_batch()) {
+            if self.pass.lists.state_of(&[SaveId::of(write.fact)]) != Some(SaveState::Acknowledged)
+            {
+                plan.batches.push(write.place);
+                plan.has_moved |= write.bytes.is_none();
+            }
         }
         let heeds_releases = self.pass.heeds_releases;
         for of in held.iter().chain(&orphans).filter_map(Write::copy_of) {
@@ -97,22 +134,14 @@ impl Copying<'_, '_> {
         Ok(Plan { verdict, held, ..plan })
     }
 
-    /// A kept orphan gives way to what had replaced its original, if that is one of the `values` to copy or
-    /// a delete that no list has. The owner may have kept it over any other write, on purpose.
-    fn regard_kept_as_copy(
-        &mut self,
-        write: &mut Write,
-        verdict: &Verdict,
-        values: &[Source],
-    ) -> Result<()> {
-        let (Some(kept), Some(origin)) = (write.kept(), &mut write.origin) else { return Ok(()) };
-        let deletes = verdict.deletes.iter().copied();
-        let mut new =
-            Vec::from_iter(deletes.filter(|it| self.pass.lists.state_of(&[*it]).is_none()));
-        new.extend(values.iter().map(|it| SaveId::of(it.version.save.fact)));
-        let is_new = |it: &Write| new.contains(&SaveId::of(it.fact));
-        origin.original = self.read(|owner, it| owner.newly_replaced(it, verdict, kept, is_new))?;
-        Ok(())
+    fn knows_all(&mut self, verdict: &Verdict, known: &Known) -> Result<bool> {
+        for listed in verdict.firm_history().flat_map(Write::hashes) {
+            if self.former.find(&mut self.owner.env.rows, &listed)?.is_none() {
+                return Ok(false);
+            }
+        }
+        let firm = BTreeSet::from_iter(verdict.firm_history().flat_map(Write::names));
+        Ok(known.keys().all(|it| firm.contains(it)))
     }
 
     /// How safe the facts are that account for `source`, if there are any. The mark will follow them.

@@ -10,7 +10,7 @@ use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{KEY_BYTES_MAX, NAME_BYTES_MAX};
 use crate::node::Owner;
-use crate::{Error, Key, Result, SaveState, Scope, Version};
+use crate::{Error, Head, Key, Result, SaveState, Scope, Version};
 
 impl Owner<'_> {
     /// The last write of `key` in each branch.
@@ -124,7 +124,8 @@ impl Owner<'_> {
                 writes.push(write);
             }
         }
-        let (mut current, replaced) = self.rank(journal, writes)?;
+        let (mut current, mut replaced) = self.rank(journal, writes)?;
+        self.add_spared(journal, key, &mut current, &mut replaced)?;
         let mut shown = Vec::new();
         for orphan in self.rank(journal, orphans)?.0 {
             let (named, live) = (orphan.stretch(journal), self.live(journal)?);
@@ -228,6 +229,18 @@ impl Owner<'_> {
         }
         replaced.extend(kept.extract_if(.., |it| gone.contains(&it.place)));
         Ok((kept, replaced))
+    }
+
+    /// Whether `by` descends from the write `head` at `place`, lists it, or follows a rider for it (R5).
+    pub(in crate::node::owner) fn replaces(
+        &mut self,
+        journal: &Journal,
+        by: &Write,
+        place: Place,
+        head: &Head,
+    ) -> Result<bool> {
+        let below = journal.closure(&mut self.env.rows, by.place)?.ancestors;
+        Ok(below.has(place) || by.lists_hash(head.fact) || self.has_rider(journal, head, &below)?)
     }
 
     /// Those of several `writes` of one key that a release has let go, unless that is all of them. They

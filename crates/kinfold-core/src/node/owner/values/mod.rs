@@ -13,6 +13,7 @@ mod pending;
 pub(in crate::node) mod read;
 pub(in crate::node) mod reader;
 pub(in crate::node::owner) mod riders;
+mod spared;
 mod stale;
 mod unreadable;
 mod unsettled;

@@ -169,7 +169,7 @@ impl Owner<'_> {
             return Ok(());
         }
         let save = journal.head_at(&mut self.env.rows, place)?;
-        if !saved.is_bound_at(save) {
+        if !saved.is_bound() {
             self.repeat_save(journal, &key, &save, Lost::Dismiss)?;
         } else if *left_put < journal.segment_index(&mut self.env.rows, place)?.first {
             // All puts of its batch have just been saved again, in that lane or before it.
@@ -199,9 +199,9 @@ impl Owner<'_> {
         lost: Lost,
     ) -> Result<Head> {
         let (_, plain) = self.open_save(journal, save)?;
-        let (value, ends) = Mutation::decode(&plain).ok_or_else(gone)?.into_kept();
+        let (value, kept) = Mutation::decode(&plain).ok_or_else(gone)?.into_kept();
         let Value::Chunks { bytes, .. } = value else {
-            return self.write_ending(journal, key, Lane::Main, value, lost, ends);
+            return self.write_ending(journal, key, Lane::Main, value, lost, kept);
         };
         self.check_value_fits(journal, bytes)?;
         self.check_can_dismiss(journal, key, lost)?;
@@ -211,7 +211,7 @@ impl Owner<'_> {
             self.write_chunk(journal, key, &mut spans, &chunk)?;
             self.env.shed_news(journal)?;
         }
-        self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, ends)
+        self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, kept)
     }
 
     /// Whether `place` holds a write of `key` that replaces all others. Other seats' orphans

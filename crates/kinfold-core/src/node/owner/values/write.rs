@@ -10,15 +10,15 @@ mod stuck;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(in crate::node::owner) use self::parents::is_safe;
-use super::body::{Dismissed, Envelope, Mutation, Value};
+use super::body::{Dismissed, Envelope, Mutation, STRETCHES_MAX, Value};
 use super::index::{RESERVED, check_key};
 use crate::crypto::{Peppers, Signature};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::VALUE_BYTES_MAX;
 use crate::node::Owner;
-use crate::node::env::stretches::{Imprint, Stretch};
-use crate::node::owner::successor::origin::SaveId;
+use crate::node::env::stretches::{Imprint, Spare, Stretch};
+use crate::node::owner::successor::kept::Kept;
 use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
@@ -36,9 +36,11 @@ pub(in crate::node) enum Lost {
 /// The room that a save must fit.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::node) enum Budget {
-    /// What the journal has left. A new save is refused beyond that.
+    /// What the journal has left.
+    Left,
+    /// That, and as much of this seat's allotment as a successor's orphans take. A new save is refused beyond that.
     Quota,
-    /// That, or what holders keep for this seat. A save that an earlier seat has accepted can no longer be refused.
+    /// Or all that holders keep for this seat. A save that an earlier seat has accepted can no longer be refused.
     Allotment,
 }
 
@@ -84,7 +86,7 @@ impl Owner<'_> {
         self.write_ending(journal, key, lane, value, lost, None)
     }
 
-    /// The same for a save that also `ends` the copies of a former save (R20).
+    /// The same for a save that may be a `kept` orphan of a successor (R20).
     pub(super) fn write_ending(
         &mut self,
         journal: &mut Journal,
@@ -92,13 +94,13 @@ impl Owner<'_> {
         lane: Lane,
         value: Value<'_>,
         lost: Lost,
-        ends: Option<SaveId>,
+        kept: Option<Kept>,
     ) -> Result<Head> {
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let (parents, dismissed) = self.prepare_write(journal, key, lane, lost, must_fit)?;
         let is_delete = matches!(value, Value::Deleted);
-        let plain = self.encode_write(journal, key, value, dismissed.as_ref(), ends)?;
+        let plain = self.encode_write(journal, key, value, dismissed.as_ref(), kept)?;
         if must_fit && self.fill(journal).with(weight_bytes(journal, &plain)).is_past_quota() {
             return self.write_beyond_quota(journal, key, &plain, parents);
         }
@@ -116,11 +118,11 @@ impl Owner<'_> {
         key: &Key,
         value: Value<'_>,
         dismissed: Option<&Dismissed>,
-        ends: Option<SaveId>,
+        kept: Option<Kept>,
     ) -> Result<Vec<u8>> {
         let imprint = self.env.imprint(self.env.now.wall_s);
         let mut plain = Mutation::encode(key, value, imprint, dismissed);
-        self.end_dismissed_copies(journal, key, dismissed, ends, &mut plain)?;
+        self.end_dismissed_copies(journal, key, dismissed, kept, &mut plain)?;
         Ok(plain)
     }
 
@@ -180,6 +182,11 @@ impl Owner<'_> {
             });
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
         let mut dismissed = self.dismissed(journal, key, log, &writes, lost)?;
+        if let Some(list) = &mut dismissed {
+            let spares = self.still_spared(journal, key, &writes)?;
+            let room = STRETCHES_MAX.saturating_sub(list.len()) / 2;
+            list.extend(spares.into_iter().take(room).flat_map(Spare::listed));
+        }
         let unlisted =
             self.replace(journal, (key, log), &writes, &mut parents, dismissed.as_mut())?;
         Ok(Placed { parents, dismissed, unlisted })

@@ -7,10 +7,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::body::{DISMISSED_MAX, Dismissed, decode_end, encode_end};
+use super::spared::SPARED_MAX;
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
-use crate::node::env::stretches::{Imprint, Sitting, Stretch};
+use crate::node::env::stretches::{Imprint, Sitting, Spare, Stretch};
 use crate::node::owner::successor::origin::Origin;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
@@ -89,9 +90,14 @@ impl Write {
         self.hashes().any(|it| it.fact == fact)
     }
 
+    /// The values that it [leaves to a batch](super::spared).
+    pub fn spares(&self) -> impl Iterator<Item = Spare> {
+        Spare::all_in(self.dismissed.as_deref().unwrap_or_default()).take(SPARED_MAX)
+    }
+
     /// The rest of its list.
     pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
-        self.dismissed.iter().flatten().filter(|it| it.hash().is_none()).copied()
+        self.dismissed.iter().flatten().filter(|it| !it.is_empty()).copied()
     }
 
     /// Whether its list covers `other` in every view.
@@ -218,6 +224,11 @@ impl<'a> AllWrites<'a> {
     pub fn rest(&self) -> Option<Vec<u8>> {
         let (entry, _) = self.newest.entry()?;
         Some(entry[..entry.len().saturating_sub(BRANCH_BYTES)].to_vec())
+    }
+
+    /// The key that it has just visited.
+    pub fn key(&self) -> Option<Key> {
+        parse_key(&self.text)
     }
 
     /// The name of the key that it has just visited, if that is in `context`.

@@ -74,7 +74,10 @@ impl Owner<'_> {
             let rows =
                 (1..=progress.rows).map(|row| self.env.rows.need(&table.clone().number(row)));
             let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
-            let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
+            let is_held = |it: &Finds| {
+                let hiding = it.hides.iter().flatten().map(|it| &it.branch);
+                it.dead.keys().chain(hiding).all(|it| *it < journal.root.branches.len())
+            };
             match decode(&bytes).filter(is_held) {
                 Some(so_far) => finds = so_far,
                 // An earlier release has begun it.
@@ -148,30 +151,40 @@ impl Owner<'_> {
                     }
                 }
             }
+            let mut replaced = Vec::new();
             if settled.len() > 1 {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
-                let (current, mut replaced) = self.rank(journal, std::mem::take(&mut settled))?;
-                for write in self.take_needed_lists(journal, &current, &mut replaced)? {
-                    step.keep_only_list(write);
-                }
-                replaced.into_iter().for_each(|write| step.note_replaced(write));
-                settled = current;
+                (settled, replaced) = self.rank(journal, settled)?;
             }
+            if settled.iter().any(|it| it.spares().next().is_some())
+                && let Some(key) = writes.key()
+            {
+                let count = self.add_spared(journal, &key, &mut settled, &mut replaced)?;
+                // It has been buried already if a later write of its branch spares it.
+                settled.iter().rev().take(count).for_each(|it| step.need(it.clone()));
+            }
+            for write in self.take_needed_lists(step, &settled, &mut replaced)? {
+                step.keep_only_list(write);
+            }
+            replaced.into_iter().for_each(|write| step.note_replaced(write));
             step.sort_copies(&mut settled);
             settled.drain(..).for_each(|write| step.keep(write));
         }
         Ok(writes.rest().or_else(|| step.begins_recount().then(Vec::new)))
     }
 
-    /// Takes out of a key's `replaced` writes those whose lists still hide a write, which would show again
-    /// without them. The `current` writes carry on only the lists of their ancestors (R5).
+    /// Takes out of a key's `replaced` writes those whose lists hide one that is not settled, and notes which
+    /// [hide](super::hiding) one that is. The `current` writes carry on only the lists of their ancestors (R5).
     fn take_needed_lists(
         &mut self,
-        journal: &Journal,
+        step: &mut Step,
         current: &[Write],
         replaced: &mut Vec<Write>,
     ) -> Result<Vec<Write>> {
-        if current.iter().chain(&*replaced).all(|it| it.hashes().next().is_none()) {
+        let journal = step.journal;
+        if replaced.is_empty()
+            || current.iter().chain(&*replaced).all(|it| it.hashes().next().is_none())
+        {
             return Ok(Vec::new());
         }
         let heads = Vec::from_iter(current.iter().map(|it| it.head(journal)));
@@ -181,7 +194,13 @@ impl Owner<'_> {
             let mut is_needed = false;
             for head in write.hashes().filter(|it| !current.iter().any(|by| by.lists_hash(it.fact)))
             {
-                is_needed |= self.needs_hiding(journal, &head, &write, &below)?;
+                if self.needs_hiding(journal, &head, &write, &below)? {
+                    let hidden = journal.find(&mut self.env.rows, &head)?;
+                    match hidden.filter(|it| journal.root.settled.has(*it)) {
+                        Some(hidden) => step.finds.hides.push([write.place, hidden]),
+                        None => is_needed = true,
+                    }
+                }
             }
             for stretch in write.stretches().filter(|it| {
                 !below.has(write.place)
@@ -289,14 +308,19 @@ impl Step<'_> {
         }
     }
 
-    fn keep(&mut self, Write { place, chunks, .. }: Write) {
-        let log = self.journal.root.branches[place.branch].tip.log;
-        if log.lane == Lane::Bulk || self.is_forked[place.branch] {
-            let (needed, last) =
-                (self.finds.needed.entry(log).or_default(), self.journal.highest(log));
-            let own = Span { first: place.seq, count: 1 };
-            chunks.into_iter().chain([own]).for_each(|span| needed.add(span, last));
+    fn keep(&mut self, write: Write) {
+        let branch = write.place.branch;
+        if self.journal.root.branches[branch].tip.log.lane == Lane::Bulk || self.is_forked[branch] {
+            self.need(write);
         }
+    }
+
+    /// Keeps the positions of a write, whatever else has buried them.
+    fn need(&mut self, Write { place, chunks, .. }: Write) {
+        let log = self.journal.root.branches[place.branch].tip.log;
+        let (needed, last) = (self.finds.needed.entry(log).or_default(), self.journal.highest(log));
+        let own = Span { first: place.seq, count: 1 };
+        chunks.into_iter().chain([own]).for_each(|span| needed.add(span, last));
     }
 
     /// Starts the sums again if they may count a position that a later key turned out to need.

@@ -7,14 +7,19 @@ use super::{Lost, weight_bytes};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
 use crate::node::Owner;
-use crate::node::env::stretches::Stretch;
+use crate::node::env::stretches::{Spare, Stretch};
 use crate::node::owner::values::body::{Dismissed, Mutation, STRETCHES_MAX, Value};
+use crate::node::owner::values::index::distinct_puts;
+use crate::node::owner::values::spared::SPARED_MAX;
 use crate::node::owner::values::upload::Spool;
+use crate::node::owner::values::writes::Write;
 use crate::proposal::Span;
-use crate::{Error, Head, Key, Lane, Result};
+use crate::{Error, Head, Key, Lane, Result, Scope};
 
-/// More than a fact of a batch gains after it was measured: its encryption, its chunks' place and one hash.
+/// More than a fact of a batch gains after it was measured: its encryption, its chunks' place and its mark.
 const GROWTH_BYTES_MAX: u64 = 128;
+/// More than it gains for each value that it spares.
+const SPARE_BYTES_MAX: u64 = 128;
 
 /// One write of a batch.
 pub(in crate::node) struct Part<'a> {
@@ -108,7 +113,7 @@ impl Owner<'_> {
         for newest in self.newest(journal, key)? {
             let mut next = Some(newest);
             while let Some(write) = next.filter(|it| is_waiting(it.place)) {
-                if write.bytes.is_none() && lists_previous(write.head(journal), write.hashes()) {
+                if write.bytes.is_none() && write.is_of_batch() {
                     return Ok(true);
                 }
                 next =
@@ -128,12 +133,17 @@ impl Owner<'_> {
         let (mut run_bytes, mut large_bytes) = (0, 0);
         for part in parts {
             let list = self.place_write(journal, part.key, lane, part.lost)?.dismissed;
-            let list = list.filter(|it| it.len() < STRETCHES_MAX).ok_or_else(|| {
-                Error::Refused(format!(
-                    "{:?} has too many unsettled saves for a batch: save it by itself",
-                    part.key.name
-                ))
-            })?;
+            let spared = match part.value {
+                Some(_) => 0,
+                None => self.values_to_spare(journal, part.key)?.len(),
+            };
+            let list =
+                list.filter(|it| it.len() + 2 * spared < STRETCHES_MAX).ok_or_else(|| {
+                    Error::Refused(format!(
+                        "{:?} has too many unsettled saves for a batch: save it by itself",
+                        part.key.name
+                    ))
+                })?;
             let plain = self.encode_write(
                 journal,
                 part.key,
@@ -141,7 +151,8 @@ impl Owner<'_> {
                 Some(&list),
                 None,
             )?;
-            run_bytes += weight_bytes(journal, &plain) + GROWTH_BYTES_MAX;
+            run_bytes +=
+                weight_bytes(journal, &plain) + GROWTH_BYTES_MAX + spared as u64 * SPARE_BYTES_MAX;
             large_bytes +=
                 part.large_bytes().map_or(0, |it| it + CHUNK_OVERHEAD_BYTES + LAST_FACT_BYTES_MAX);
         }
@@ -153,6 +164,13 @@ impl Owner<'_> {
         self.check_new_save_fits(journal, large_bytes + run_bytes, large_bytes)
     }
 
+    fn values_to_spare(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Head>> {
+        let newest = self.newest(journal, key)?;
+        let (current, _) = self.current(journal, key, newest, Scope::Latest)?;
+        let values = distinct_puts(journal, &current);
+        Ok(values.iter().take(SPARED_MAX).map(|it| it.head(journal)).collect())
+    }
+
     /// Begins a run with `parents`, and adds all `writes` to it.
     fn write_run(
         &mut self,
@@ -161,11 +179,16 @@ impl Owner<'_> {
         mut parents: Vec<Head>,
         writes: Vec<(&Key, Value, Dismissed)>,
     ) -> Result<Vec<Head>> {
-        let has_puts = writes.iter().any(|(_, value, _)| value.bytes().is_some());
+        let is_marked = writes.len() > 1 && writes.iter().any(|it| it.1.bytes().is_some());
+        let device = self.writer(journal)?;
+        let mark = Stretch::of_batch(self.own_log(journal, &device, lane)?);
         let mut saves = Vec::<Head>::new();
         for (key, value, mut list) in writes {
-            let is_bound = has_puts && value.bytes().is_none();
-            list.extend(saves.last().filter(|_| is_bound).copied().map(Stretch::by_hash));
+            if let Some(&batch) = saves.last().filter(|_| is_marked && value.bytes().is_none()) {
+                let values = self.values_to_spare(journal, key)?.into_iter();
+                list.splice(..0, values.flat_map(|value| Spare { value, batch }.listed()));
+            }
+            list.extend(is_marked.then_some(mark));
             let plain = self.encode_write(journal, key, value, Some(&list), None)?;
             saves.push(self.write_fact(
                 journal,
@@ -181,14 +204,23 @@ impl Owner<'_> {
 }
 
 impl Mutation<'_> {
-    /// Whether this write, which is the fact `head`, is a delete that must never count without the puts of its
-    /// batch: it may be the old name of a value that has moved. Such a delete lists the fact before it.
-    pub(in crate::node::owner) fn is_bound_at(&self, head: Head) -> bool {
-        let listed = self.dismissed.iter().flatten().filter_map(Stretch::hash);
-        self.value.bytes().is_none() && lists_previous(head, listed)
+    pub(in crate::node::owner) fn is_of_batch(&self) -> bool {
+        has_mark(self.dismissed.as_ref())
+    }
+
+    /// Whether it is a delete that must never count without the puts of its batch: it may be the old name of a
+    /// value that has moved.
+    pub(in crate::node::owner) fn is_bound(&self) -> bool {
+        self.value.bytes().is_none() && self.is_of_batch()
     }
 }
 
-fn lists_previous(head: Head, mut listed: impl Iterator<Item = Head>) -> bool {
-    listed.any(|it| it.log == head.log && it.seq == head.seq - 1)
+impl Write {
+    pub(in crate::node::owner) fn is_of_batch(&self) -> bool {
+        has_mark(self.dismissed.as_ref())
+    }
+}
+
+fn has_mark(list: Option<&Dismissed>) -> bool {
+    list.into_iter().flatten().any(|it| *it == Stretch::of_batch(it.log))
 }

@@ -60,9 +60,14 @@ impl Owner<'_> {
         if let Some(room) = journal.room_after_put(fill, weight_bytes, slack_bytes) {
             return Ok(room);
         }
-        if self.state.budget == Budget::Allotment
-            && let Some(room) = self.allotted_room(journal, weight_bytes)?
-        {
+        let may_pass_quota = match self.state.budget {
+            Budget::Left => false,
+            Budget::Quota => {
+                !fill.with(weight_bytes).without(self.open_bytes(journal)?).is_past_quota()
+            }
+            Budget::Allotment => true,
+        };
+        if may_pass_quota && let Some(room) = self.allotted_room(journal, weight_bytes)? {
             return Ok(room);
         }
         let fill = fill.without(self.own_stranded_bytes(journal));

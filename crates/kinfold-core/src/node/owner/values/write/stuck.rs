@@ -97,7 +97,7 @@ impl Owner<'_> {
             return Ok(());
         };
         let first = journal.head_at(&mut self.env.rows, place)?;
-        if delete.is_bound_at(first) || self.awaits_moved_value(journal, &delete)? {
+        if delete.is_bound() || self.awaits_moved_value(journal, &delete)? {
             return Ok(());
         }
         let Mutation { context, name, saved_s, dismissed, .. } = delete;

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A joining device's pending film is copied though the founder has made an orphan of it, if the quota holds that film once (R20).
 export DAY K
-source "$(dirname "$(realpath "$0")")/../../faults/successors.bash"
+source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; for p in a b; do printf '\n[limits]\njournal_bytes_max = 8388608\n' >>$p/phone.toml; done
 head -c 5M /dev/urandom >film; put b film --file film; wake b
 [ $CONTROL = 1 ] || wake a                            # the trigger: the founder has heard of the film

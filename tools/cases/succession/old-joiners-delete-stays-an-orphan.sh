@@ -2,7 +2,7 @@
 # The orphan of a pending delete ends once its phone has joined, also on 0.9.0. Keeping it would delete that phone's later value (R20).
 export DAY K
 OLD=$(realpath "$2")
-source "$(dirname "$(realpath "$0")")/../../faults/successors.bash"
+source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 ON_OLD=b; [ $CONTROL = 0 ] || ON_OLD=                 # the trigger
 k() { local h=$1 program=$NOW; shift; [ "$h" != "$ON_OLD" ] || program=$OLD; "$program" --home "$D/$h" --json --quiet "$@"; }
 two_devices; put a pin old; rounds 2 a $G b; wake a

@@ -1,6 +1,6 @@
 #!/bin/bash
 # If guardians keep back the key shares of a phone of 0.9.0, they must say that it needs an upgrade.
-source "$(dirname "$(realpath "$0")")/../../faults/json.bash"
+source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/json.bash"
 OLD=late; [ -z "${CONTROL:-}" ] || OLD=                                     # the trigger
 k() { local h=$1 p=$K; shift; [ "$h" != "$OLD" ] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 G="g1 g2 g3 g4 g5"; phone ann late $G; found ann $G; k ann put note text >/dev/null; rounds 2 ann $G

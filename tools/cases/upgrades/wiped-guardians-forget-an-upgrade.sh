@@ -1,6 +1,6 @@
 #!/bin/bash
 # A phone of 0.9.0 that recovers an identity from 0.9.0 must not show a deleted photo, also if a quorum of guardians is wiped meanwhile.
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 OLD=" ann late "
 k() { local h=$1 p=$K; shift; [[ $OLD != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 keys() { k late list 2>/dev/null | jq -r '.keys[]?.key' | xargs; }

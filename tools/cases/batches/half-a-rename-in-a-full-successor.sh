@@ -1,7 +1,7 @@
 #!/bin/bash
 # A successor has a renamed value under exactly one of its names, though it has no room for the second (R1, R20).
 export DAY K
-source "$(dirname "$(realpath "$0")")/../../faults/successors.bash"
+source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; head -c 3M /dev/urandom >film; put a film --file film; rounds 2 a $G b; wake a
 for p in a b; do printf '\n[limits]\njournal_bytes_max = 8388608\n' >>$p/phone.toml; done
 k b rename film wedding >/dev/null || die rename

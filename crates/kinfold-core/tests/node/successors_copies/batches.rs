@@ -1,0 +1,91 @@
+//! A further pass brings a batch whole or not at all (R1).
+
+use super::*;
+
+const FILM_BYTES: usize = 300_000;
+
+/// The successor has a copy of a film. The second device has since renamed it, through all `names`.
+fn with_a_renamed_film(names: &[&str]) -> World {
+    let mut world = World::unfounded(0, |limits| limits.journal_bytes_max = 1_000_000);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.put(OWNER, "film", &bytes(1, FILM_BYTES));
+    meet(&mut world, &ROSTER, &[]);
+    for (from, to) in ["film"].iter().chain(names).zip(names) {
+        let put = KeyEdit::Put((*to).into(), bytes(1, FILM_BYTES));
+        apply(&mut world, &[KeyEdit::Delete((*from).into()), put]);
+    }
+    succeed(&mut world);
+    world
+}
+
+fn apply(world: &mut World, changes: &[KeyEdit]) {
+    world.call(SECOND, |node| node.apply(changes, &[])).unwrap();
+}
+
+fn names(world: &mut World, phone: usize, scope: Scope) -> Vec<&'static str> {
+    let mut has_film =
+        |key: &&str| world.get(phone, key, scope).unwrap().contains(&bytes(1, FILM_BYTES));
+    ["film", "wedding", "party"].into_iter().filter(&mut has_film).collect()
+}
+
+/// The second device makes its pass. The guardians then fetch only its main lane.
+fn join_with_metered_guardians(world: &mut World) {
+    found(world);
+    wake(world, &[OWNER]);
+    meet(world, &[OWNER], &[SECOND]);
+    set_metered(world, true);
+    wake(world, &[SECOND, OWNER]);
+}
+
+fn set_metered(world: &mut World, is_metered: bool) {
+    NEXT.iter().for_each(|it| world.peers[*it].node.as_mut().unwrap().set_metered(is_metered));
+}
+
+#[test]
+fn a_rename_that_does_not_fit_leaves_the_old_name() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    world.put(OWNER, "other", &bytes(2, 500_000));
+    join(&mut world);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(names(&mut world, phone, Scope::Latest), ["film"]);
+    }
+    assert!(abandon(&mut world, SECOND).is_err());
+}
+
+#[test]
+fn a_rename_whose_copy_waits_has_exactly_one_name_all_along() {
+    for renames in [&["wedding"][..], &["wedding", "party"]] {
+        let (mut world, last) = (with_a_renamed_film(renames), &renames[renames.len() - 1..]);
+        join_with_metered_guardians(&mut world);
+        assert_eq!(names(&mut world, SECOND, Scope::Latest), last);
+        assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
+        set_metered(&mut world, false);
+        wake(&mut world, &[SECOND, OWNER]);
+        assert_eq!(names(&mut world, OWNER, Scope::Settled), last);
+        abandon(&mut world, SECOND).unwrap();
+    }
+}
+
+#[test]
+fn a_rename_to_a_name_that_the_successor_has_taken_ends_the_old_one_last() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    world.put(OWNER, "wedding", b"her own");
+    join_with_metered_guardians(&mut world);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER, SECOND]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert_eq!(world.settled(OWNER, "wedding").len(), 2);
+}
+
+#[test]
+fn a_note_is_copied_with_the_photo_of_its_batch() {
+    let mut world = with_a_renamed_film(&[]);
+    let photo = KeyEdit::Put("photo".into(), bytes(2, 100_000));
+    apply(&mut world, &[KeyEdit::Put("album".into(), b"has the photo".into()), photo]);
+    join_with_metered_guardians(&mut world);
+    assert!(world.settled(OWNER, "album").is_empty());
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert!(["album", "photo"].iter().all(|key| world.settled(OWNER, key).len() == 1));
+}
