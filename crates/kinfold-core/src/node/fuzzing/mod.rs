@@ -3,6 +3,7 @@
 //! It lives here because it signs with a node's keys. The `fuzzing` feature only adds this module,
 //! and changes nothing else.
 
+mod backups;
 mod forger;
 mod look_up;
 mod parcel;
@@ -14,6 +15,7 @@ mod twins;
 
 use std::sync::LazyLock;
 
+pub use self::backups::BACKUP;
 pub use self::look_up::LOOK_UP;
 pub use self::parcel::PARCEL;
 pub use self::secrets::SECRETS;
@@ -129,6 +131,11 @@ mod tests {
     #[test]
     fn changed_frames_of_a_twin_fail_no_relay() {
         mutate(&TWINS, 1_000);
+    }
+
+    #[test]
+    fn changed_backups_are_refused_or_fail_no_relay() {
+        mutate(&BACKUP, 300);
     }
 
     #[test]

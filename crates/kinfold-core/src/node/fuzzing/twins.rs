@@ -73,7 +73,7 @@ impl Twin {
     }
 }
 
-fn open(scene: &Scene, disk: &MemoryDisk, index: usize) -> Result<RelayNode> {
+pub(super) fn open(scene: &Scene, disk: &MemoryDisk, index: usize) -> Result<RelayNode> {
     static LAYOUT: LazyLock<Arc<Layout>> = LazyLock::new(|| {
         let relays = (1..=3).map(|it| (PeerKey([it; 32]), format!("host-{it}:1")));
         Layout::sign(1, Plan::in_turn(1, relays), PeerKey([0xee; 32]), &samples::secret())

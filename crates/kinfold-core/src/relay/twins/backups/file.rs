@@ -170,7 +170,7 @@ impl<R: Read> FileReader<R> {
         self.summary
     }
 
-    fn read_block(&mut self) -> Result<Vec<u8>> {
+    pub(crate) fn read_block(&mut self) -> Result<Vec<u8>> {
         let at = self.read_bytes;
         let damaged = || invalid(format!("the backup is damaged, in its block at byte {at}"));
         let (backup, number, length) = (self.read_array()?, self.read_array()?, self.read_array()?);
