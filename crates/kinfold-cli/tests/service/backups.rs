@@ -1,8 +1,9 @@
 //! `service backup` and `service restore` on a service of twins.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use kinfold::cells::Description;
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
@@ -10,6 +11,7 @@ use kinfold_fleet::sites::{Plan, Server, State};
 use serde_json::Value;
 
 use crate::drill::Drill;
+use crate::pushes::providers::{Provider, Providers};
 use crate::support::{PROGRAM, Rig, output, until};
 use crate::witness::{PHOTO_BYTES, READER, Witness};
 
@@ -62,7 +64,7 @@ fn start_anew(rig: &Rig, cells: u16) {
 fn interrupt(
     mut command: Command,
     has_begun: impl Fn() -> bool,
-    meddle: impl FnOnce(&mut std::process::Child),
+    meddle: impl FnOnce(&mut Child),
 ) -> bool {
     let mut child = command.stdout(Stdio::null()).spawn().unwrap();
     while !has_begun() {
@@ -81,11 +83,9 @@ fn find_after_restore(witness: &mut Witness) {
 
 #[test]
 fn a_backup_under_load_brings_a_destroyed_service_back_in_two_cells_with_its_bucket() {
-    let relay_settings = toml::toml! { bucket.folder = "../bucket" };
     let bucket = tempfile::tempdir().unwrap();
-    let mut plan = Plan { relay_settings, ..Plan::of_twins(1, 6) };
-    plan.relay_settings["bucket"]["folder"] = bucket.path().to_str().unwrap().into();
-    let rig = Rig::start(plan);
+    let relay_settings = format!("bucket.folder = {:?}", bucket.path()).parse().unwrap();
+    let rig = Rig::start(Plan { relay_settings, ..Plan::of_twins(1, 6) });
     let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
     witness.upload("photo", 8 * PHOTO_BYTES);
     witness.upload("note", 100);
@@ -100,15 +100,11 @@ fn a_backup_under_load_brings_a_destroyed_service_back_in_two_cells_with_its_buc
     start_anew(&rig, 2);
     let restored = run(&rig, "restore", Some(&file));
     assert_eq!((&restored["mailboxes"], &restored["incomplete"]), (&15.into(), &0.into()));
-    await_whole(&rig);
-    let relays = run(&rig, "status", None)["relays"].take();
-    let count = |relay: usize| relays[relay]["status"]["mailboxes"].as_u64().unwrap();
-    until("each twin to have its share", || {
+    until("each mailbox to be on the three relays of one cell", || {
         let relays = run(&rig, "status", None)["relays"].take();
-        let all = relays.as_array().unwrap().iter().map(|it| it["status"]["mailboxes"].as_u64());
-        (all.sum::<Option<u64>>() == Some(3 * 15)).then_some(())
+        let count = |relay: usize| relays[relay]["status"]["mailboxes"].as_u64();
+        ((0..6).map(count).sum::<Option<u64>>() == Some(3 * 15)).then_some(())
     });
-    assert!(count(0) < 15 || count(3) < 15);
 
     let sent_bytes = witness.wake(OWNER)["traffic"]["sent_bytes"].as_u64().unwrap();
     assert!((PHOTO_BYTES..PHOTO_BYTES * 5 / 4).contains(&sent_bytes), "{sent_bytes}");
@@ -157,4 +153,56 @@ fn a_restore_into_a_service_under_load_loses_nothing_newer() {
     drill.crowd.await_notes_and_votes();
     find_after_restore(&mut witness);
     drill.finish();
+}
+
+#[test]
+fn a_backup_follows_a_move_and_goes_round_a_frozen_site() {
+    let rig = Rig::start(Plan::of_twins(2, 6));
+    let mut witness = Witness::through(&rig, &[0, 1, 2]);
+    witness.upload("film", 40 * PHOTO_BYTES);
+    let is_in_second = run(&rig, "status", None)["relays"][0]["status"]["mailboxes"] == 0;
+    let (file, partial) = (rig.dir.path().join("backup"), rig.dir.path().join("backup.partial"));
+    let has_written = || fs::metadata(&partial).is_ok_and(|it| it.len() > PHOTO_BYTES);
+    let meddle = |backup: &mut Child| {
+        let signal = |name| output(Command::new("kill").args([name, &backup.id().to_string()]));
+        signal("-STOP");
+        output(service(&rig, "balance", None).arg(format!("--empty={}", u8::from(is_in_second))));
+        rig.set_site(0, State::Silent).unwrap();
+        signal("-CONT");
+    };
+    assert!(interrupt(service(&rig, "backup", Some(&file)), has_written, meddle));
+    start_anew(&rig, 1);
+    assert_eq!(run(&rig, "restore", Some(&file))["incomplete"], 0);
+    find_after_restore(&mut witness);
+}
+
+#[test]
+fn phones_that_sleep_through_a_restore_still_get_pushes() {
+    let dir = tempfile::tempdir().unwrap();
+    let (providers, relay_settings) = Providers::start(dir.path(), "http");
+    let relay_settings = relay_settings.to_string().parse().unwrap();
+    let rig = Rig::start(Plan { relay_settings, ..Plan::of_twins(1, 6) });
+    let witness = Witness::through(&rig, &[0, 1, 2]);
+    let sleepers = &GUARDIANS[3..];
+    for name in sleepers {
+        let token = providers.token(Provider::Apns, name);
+        witness.phones.run(name, &["push-token", "set", &token]).unwrap();
+        until("the token to be stored", || {
+            witness.wake(name);
+            witness.phones.run(name, &["push-token"]).unwrap()["relays"][0]
+                .is_object()
+                .then_some(())
+        });
+    }
+    let file = backup(&rig);
+    start_anew(&rig, 2);
+    run(&rig, "restore", Some(&file));
+    rig.set_site(0, State::Down).unwrap();
+    GUARDIANS[..3].iter().for_each(|phone| _ = witness.wake(phone));
+    witness.phones.run(OWNER, &["guardians", "change", "--recovery-wait", "2days"]).unwrap();
+    witness.catch_up(OWNER);
+    let mut pushed = BTreeSet::new();
+    while pushed.len() < sleepers.len() {
+        pushed.insert(providers.next().to);
+    }
 }

@@ -2,7 +2,7 @@
 
 #[allow(dead_code)]
 #[path = "../cli/pushes/providers.rs"]
-mod providers;
+pub mod providers;
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -96,16 +96,22 @@ impl Operator {
         self.follow(&self.status().await);
         self.layout = self.carry_out(Goal::Renew(backup.generation), &mut progress).await?;
         let mut reader = FileReader::new(BufReader::new(&file), &self.secret)?;
-        let (mut giver, mut incomplete) = (self.giver(Source::Backup).await?, 0);
-        while let Some(entries) = reader.next_entries()? {
-            for entry in entries {
-                incomplete += giver.give(entry).await?.len() as u64;
+        let (mut giver, progress) = (self.giver(Source::Backup).await?, Mutex::new(progress));
+        let waits = giver.tell_of_waits(|what| progress.lock()(what));
+        let give = async {
+            let mut incomplete = 0;
+            while let Some(entries) = reader.next_entries()? {
+                for entry in entries {
+                    incomplete += giver.give(entry).await?.len();
+                }
+                progress.lock()(&format!("Restoring: {}%.", percent(reader.read_bytes())));
             }
-            let (done, all) = (giver.tally().mailboxes, backup.tally.mailboxes);
-            let percent = percent(reader.read_bytes());
-            progress(&format!("Restoring: {percent}%, and {done} of {all} mailboxes."));
-        }
-        incomplete += giver.flush().await?.len() as u64;
+            giver.flush().await.map(|last| (incomplete + last.len()) as u64)
+        };
+        let incomplete = tokio::select! {
+            given = give => given?,
+            never = waits => match never {},
+        };
         Ok(Restored { backup, generation: self.layout.number(), incomplete })
     }
 }

@@ -78,7 +78,7 @@ impl Clerks {
         let (mut replies, mut faults) = (Vec::new(), Vec::new());
         for post in posts {
             match self.ask_relay((post, layout), frame.clone(), &mut take).await {
-                Ok(Err(own_failure)) => return Err(own_failure),
+                Ok(Err(error)) => return Err(error),
                 Ok(Ok(reply)) => replies.push(reply),
                 Err(fault) => {
                     self.failed_at.lock().insert(post.key, Instant::now());
@@ -112,7 +112,7 @@ impl Clerks {
         }
     }
 
-    /// The outer error is the relay's, and the inner that of `take`.
+    /// After the outer error a twin may do better. The inner one ends the command.
     async fn ask_relay(
         &self,
         (post, layout): (&Post, &Layout),
@@ -129,6 +129,9 @@ impl Clerks {
                 let frame = within(REPLY_PATIENCE, reader.next_frame()).await?;
                 match postcard::from_bytes(&frame).map_err(io::Error::other)? {
                     Reply::Refused(why) => return Err(io::Error::other(why)),
+                    Reply::Invalid(why) => {
+                        return Ok(Err(Error::Invalid(format!("relay {}: {why}", post.name))));
+                    }
                     Reply::Entries(entries) => {
                         if let Err(error) = take(entries) {
                             return Ok(Err(error));
@@ -149,4 +152,52 @@ async fn within<T>(patience: Duration, work: impl Future<Output = io::Result<T>>
 
 pub(super) fn unexpected() -> Error {
     Error::Io("a relay has answered another question than the one that it was asked".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use kinfold_core::JournalId;
+    use kinfold_core::backup::Source;
+    use kinfold_fleet::ports::Ports;
+
+    use super::*;
+    use crate::cells::{Description, LocalRelay, SETTINGS};
+    use crate::{Relay, RelayOptions};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_stranger_may_not_read_and_only_the_signer_of_layouts_may_give() {
+        let ports = |_| {
+            let [listen, address] = [(); 2].map(|()| Ports::claim_for_good().unwrap());
+            LocalRelay { listen, metrics: None, relays_listen: address, address }
+        };
+        let (dir, description) =
+            (tempfile::tempdir().unwrap(), Description::local(1, (0..3).map(ports)));
+        let (file, mut relays) = (dir.path().join("service.toml"), Vec::new());
+        description.init(dir.path()).and_then(|_| description.save(&file)).unwrap();
+        for relay in &description.relays {
+            let options = RelayOptions::load(&dir.path().join(&relay.name).join(SETTINGS));
+            relays.push(Relay::start(options.unwrap()).await.unwrap());
+        }
+        let operator = Operator::load(&file).unwrap().unwrap();
+        // It waits until the cell is sure.
+        operator.backup(&dir.path().join("backup"), |_| {}).await.unwrap();
+        let is_answered = async |secret: &SigningSecret, request| {
+            let (clerks, route) = (Clerks::new(&operator, secret).await, (operator.layout(), 0, 0));
+            clerks.ask((route, 1), request, |_| Ok(())).await.unwrap().is_ok()
+        };
+        let list = Request::List(JournalId([0; 32]), JournalId([1; 32]));
+        let give = Request::Give(Source::Backup, Vec::new());
+        let own_key = crate::open_key_file(&dir.path().join("relay-0/own.key")).unwrap();
+        for (secret, expected) in [
+            (&operator.layout_key().unwrap(), [true, true]),
+            (&operator.secret, [true, false]),
+            (&own_key, [false, false]),
+            (&SigningSecret::from_bytes([7; 32]), [false, false]),
+        ] {
+            assert_eq!(
+                [is_answered(secret, &list).await, is_answered(secret, &give).await],
+                expected
+            );
+        }
+    }
 }

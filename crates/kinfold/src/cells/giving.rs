@@ -1,6 +1,7 @@
 //! Giving mailboxes and push records to the cells that hold them, for a restore or an import.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
@@ -9,6 +10,7 @@ use kinfold_core::backup::{Entry, Reply, Request, Source, Tally};
 use kinfold_core::limits::{
     BACKUP_BATCH_BYTES_FULL, BACKUP_MAILBOXES_MAX, BACKUP_PUSH_RECORDS_MAX,
 };
+use tokio::sync::watch;
 
 use super::Operator;
 use super::clerks::{Clerks, Route, Setback, unexpected};
@@ -28,14 +30,15 @@ pub struct Giver {
     gathered: Vec<Entry>,
     gathered_bytes: usize,
     tally: Tally,
+    waits: watch::Sender<String>,
 }
 
 impl Operator {
     /// It needs the key that signs layouts.
     pub async fn giver(&self, source: Source) -> Result<Giver> {
         let clerks = Clerks::new(self, &self.layout_key()?).await;
-        let (gathered, gathered_bytes, tally) = Default::default();
-        Ok(Giver { clerks, source, gathered, gathered_bytes, tally })
+        let (gathered, gathered_bytes, tally, waits) = Default::default();
+        Ok(Giver { clerks, source, gathered, gathered_bytes, tally, waits })
     }
 }
 
@@ -72,11 +75,26 @@ impl Giver {
             incomplete.extend(lacking.into_iter().flatten());
             since.take_if(|_| self.gathered.len() < count);
             if let Some(setback) = setbacks.into_iter().flatten().next() {
-                self.clerks.bear(setback, *since.get_or_insert_with(Instant::now)).await?;
+                let since = *since.get_or_insert_with(Instant::now);
+                self.waits.send_replace(self.clerks.bear(setback, since).await?);
             }
         }
         self.gathered_bytes = 0;
         Ok(incomplete.into_iter().collect())
+    }
+
+    /// Tells `progress` whenever the giver has to wait for a cell. Run it beside the giving: it never ends.
+    pub fn tell_of_waits<P: FnMut(&str)>(
+        &self,
+        mut progress: P,
+    ) -> impl Future<Output = Infallible> + use<P> {
+        let mut waits = self.waits.subscribe();
+        async move {
+            while waits.changed().await.is_ok() {
+                progress(&waits.borrow_and_update());
+            }
+            std::future::pending().await
+        }
     }
 
     /// All that it has been given, flushed or not.

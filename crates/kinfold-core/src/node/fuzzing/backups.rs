@@ -8,7 +8,7 @@ use crate::backup::{Entry, FileReader, FileWriter, MailboxPages, Source};
 use crate::journal::Journal;
 use crate::memory::MemoryDisk;
 use crate::rows::Rows;
-use crate::{PeerKey, Result, samples};
+use crate::{Error, PeerKey, Result, samples};
 
 /// A byte that says which of the two follows, and then a file or the bodies of its blocks.
 /// No changed file is read to its end, and no block makes a relay fail.
@@ -80,7 +80,7 @@ fn restore(bodies: &[u8]) -> Result<usize> {
     let (scene, disk) = (scene(), MemoryDisk::default());
     let relay = twins::open(scene, &disk, 0)?;
     match relay.mailboxes().take_entries(Source::Import, &read(&file).0, &|| scene.now) {
-        Ok(_) | Err(crate::Error::Refused(_)) => relay.close()?,
+        Ok(_) | Err(Error::Refused(_) | Error::Invalid(_)) => relay.close()?,
         Err(error) => return Err(error),
     }
     Ok(twins::open(scene, &disk, 0)?.fact_ids(story().journal)?.len())

@@ -130,6 +130,10 @@ impl Objects {
         self.bucket.get().is_some_and(|(_, keep)| *keep == Keep::UntilHeld)
     }
 
+    pub fn has_bucket(&self) -> bool {
+        self.bucket.get().is_some()
+    }
+
     fn bucket_if_up(&self) -> Option<&dyn Bucket> {
         self.bucket.get().map(|(bucket, _)| &**bucket).filter(|bucket| bucket.is_up())
     }

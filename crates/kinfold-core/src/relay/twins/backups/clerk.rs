@@ -40,6 +40,8 @@ pub enum Reply {
     Given(Vec<JournalId>),
     /// This says why. A twin may do better, or this relay later.
     Refused(String),
+    /// The same, but only the operator can mend that.
+    Invalid(String),
 }
 
 /// The mailboxes that a relay has, up to some id.
@@ -107,10 +109,8 @@ impl Clerk {
             relay.shrink(clock())?;
             match stepped.and_then(|reply| self.check(clock()).map(|()| reply)) {
                 Ok(None) => {}
-                Err(Error::Refused(why)) => {
-                    self.step = Step::End;
-                    return Ok(Some(Reply::Refused(why)));
-                }
+                Err(Error::Refused(why)) => return Ok(Some(Reply::Refused(why))),
+                Err(Error::Invalid(why)) => return Ok(Some(Reply::Invalid(why))),
                 reply => return reply,
             }
         }

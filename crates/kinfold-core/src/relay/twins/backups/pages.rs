@@ -7,6 +7,7 @@ use crate::journal::{Holding, Journal};
 use crate::relay::twins::gifts::Pages;
 use crate::relay::twins::wire::Want;
 use crate::rows::Rows;
+use crate::wire::Message;
 use crate::{Head, JournalId, Result};
 
 /// Some goods of one mailbox, with its slip.
@@ -58,6 +59,18 @@ impl Page {
             heads.extend(more);
         }
         self
+    }
+
+    /// Whether it has the place of any body in place of that body.
+    pub(super) fn needs_bucket(&self) -> bool {
+        let mut rest = &self.messages[..];
+        let mut messages = std::iter::from_fn(|| {
+            let message;
+            (message, rest) = Message::read(rest)?;
+            message
+        });
+        messages
+            .any(|it| it.run().is_some_and(|run| run.bodies.iter().any(|it| it.away().is_some())))
     }
 }
 

@@ -8,7 +8,7 @@ use crate::relay::mailbox::{Fate, Replica, Share};
 use crate::relay::slip::Slip;
 use crate::relay::twins::Goods;
 use crate::relay::{Mailbox, Mailboxes};
-use crate::{JournalId, Result, Time};
+use crate::{Error, JournalId, Result, Time};
 
 impl Mailboxes {
     /// Returns the mailboxes that lack some of it.
@@ -50,6 +50,11 @@ impl Mailboxes {
         (source, page): (Source, &Page),
         now: Time,
     ) -> Result<bool> {
+        // No phone could read those values, and none would give them again.
+        if !self.objects.has_bucket() && page.needs_bucket() {
+            let why = "some values are in a bucket, but its settings have no `[bucket]`";
+            return Err(Error::Invalid(why.into()));
+        }
         let failure = || refuse(format!("it cannot store mailbox {:.16}", page.id));
         let given = if page.slip.is_empty() { Some(Slip::default()) } else { decode(&page.slip) };
         let ours = mailbox.look(self, now, |_, replica| Slip::load(&mut replica.rows))?;

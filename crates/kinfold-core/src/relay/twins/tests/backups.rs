@@ -273,6 +273,7 @@ fn a_photo_comes_back_by_its_place_and_the_warrant_for_its_object_is_withdrawn()
     crate::Bucket::condemn(&bucket, people.id, &names).unwrap();
 
     let mut new = Trio::new();
+    assert!(matches!(new.restore(C, &backup), Reply::Invalid(why) if why.contains("[bucket]")));
     new.bucket = Some(bucket.clone());
     Site::ALL.into_iter().for_each(|site| new.restart(site));
     new.run(MOMENT_MS);
