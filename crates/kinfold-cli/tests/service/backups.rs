@@ -164,7 +164,8 @@ fn a_backup_follows_a_move_and_goes_round_a_frozen_site() {
     let (file, partial) = (rig.dir.path().join("backup"), rig.dir.path().join("backup.partial"));
     let has_written = || fs::metadata(&partial).is_ok_and(|it| it.len() > PHOTO_BYTES);
     let meddle = |backup: &mut Child| {
-        let signal = |name| output(Command::new("kill").args([name, &backup.id().to_string()]));
+        let signal =
+            |name: &str| output(Command::new("kill").args([name, &backup.id().to_string()]));
         signal("-STOP");
         output(service(&rig, "balance", None).arg(format!("--empty={}", u8::from(is_in_second))));
         rig.set_site(0, State::Silent).unwrap();
