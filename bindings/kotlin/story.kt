@@ -51,6 +51,23 @@ suspend fun seatGuardians(owner: Phone, guardians: List<Phone>): IdentityId {
     return owner.found(Holders(guardians.map { it.key() }))
 }
 
+/** Until guardians have joined, only a backup and its printed key outlast the phone. */
+suspend fun loseDraft(folder: Path): Phone {
+    val draft = open(folder, "Ada's first phone")
+    draft.createIdentity()
+    draft.put(Key("first"), "from the first minute".toByteArray())
+    val (key, file) = newBackupKey() to folder.resolve("draft.backup").toString()
+    draft.backup(key, file)
+    draft.shutdown()
+    return open(folder, "Ada").also { check(it.restore(key.lowercase(), file).values == 1UL) }
+}
+
+/** The ward's app tells that this is the same person's new phone, with no call. */
+suspend fun guardAgain(phone: Phone, ward: Phone) {
+    val acceptance = phone.accept(phone.wards().single().text)
+    takeTurns(listOf(phone, ward)) { ward.samePerson(acceptance.text)?.name == "Ada" }
+}
+
 suspend fun Phone.saveInPieces(key: Key, source: InputStream): SaveId =
     beginPut(key).use { upload ->
         generateSequence { source.readNBytes(1 shl 20) }
@@ -104,9 +121,9 @@ suspend fun move(old: Phone, new: Phone): Phone {
 }
 
 suspend fun story(folder: Path) {
-    val owner = open(folder, "Ada")
+    val owner = loseDraft(folder)
     val guardians = listOf("Ben", "Cy", "Di", "Eve", "Flo").map { open(folder, it) }
-    val journal = owner.createIdentity()
+    val journal = checkNotNull(owner.ownJournal())
     owner.setPushToken(PushToken.Apns(ByteArray(32)))
     check(owner.pushStatus().provider == PushProvider.APNS)
     owner.removePushToken()
@@ -119,6 +136,8 @@ suspend fun story(folder: Path) {
     check(runCatching { owner.admit("a typo") }.exceptionOrNull() is KinfoldException.Invalid)
 
     val identity = seatGuardians(owner, guardians)
+    guardians[4].createIdentity() // Ada guards Flo in turn.
+    seatGuardians(guardians[4], guardians.take(4) + owner)
     val picture = Random.nextBytes(3_000_000)
     val unnamed = Key("IMG_1.jpg", context = "photos")
     owner.saveInPieces(unnamed, picture.inputStream())
@@ -141,6 +160,7 @@ suspend fun story(folder: Path) {
     val recovery = phone.recover(left[0].recoveryLink(journal).text)
     left.take(2).forEach { approve(it, recovery) }
     takeTurns(left + phone) { phone.recoveryProgress().approvals == 2UL }
+    check(phone.waitsFor(recovery.id).single().let { it.step == HoldupStep.YES && it.needed == 1UL })
     try {
         phone.get(noteKey, Scope.LATEST)
         error("two guardians were enough to read")
@@ -154,6 +174,7 @@ suspend fun story(folder: Path) {
     check(phone.readInPieces(noteKey).contentEquals(words))
     check(phone.readInPieces(photoKey).contentEquals(picture))
     println("three guardians restored the identity, the note and the photo")
+    guardAgain(phone, left[2])
 
     phone.shutdown()
     left.forEach { it.shutdown() }

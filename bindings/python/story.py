@@ -56,6 +56,27 @@ async def seat_guardians(owner: Phone, guardians: list[Phone]) -> kinfold.Identi
     return await owner.found(kinfold.Holders(guardians=[phone.key() for phone in guardians]))
 
 
+async def lose_draft(folder: Path, draft: Phone) -> Phone:
+    """Until guardians have joined, only a backup and its printed key outlast the phone."""
+    key, file = kinfold.new_backup_key(), str(folder / "draft.backup")
+    await draft.backup(key, file)
+    await draft.shutdown()
+    phone = await open_phone(folder, "Ada")
+    assert (await phone.restore(key.lower().replace("-", " "), file)).values == 1
+    return phone
+
+
+async def guard_again(phone: Phone, ward: Phone) -> None:
+    """The ward's app tells that this is the same person's new phone, with no call."""
+    [invitation] = await phone.wards()
+    acceptance = await phone.accept(invitation.text)
+
+    async def is_known() -> bool:
+        return (old := await ward.same_person(acceptance.text)) is not None and old.name == "Ada"
+
+    await take_turns([phone, ward], is_known)
+
+
 async def save_in_pieces(phone: Phone, key: Key, value: bytes) -> kinfold.SaveId:
     upload = await phone.begin_put(key)
     for start in range(0, len(value), 1 << 20):
@@ -159,9 +180,13 @@ async def see_deleted(
 
 
 async def story(folder: Path) -> None:
-    owner = await open_phone(folder, "Ada")
+    draft = await open_phone(folder, "Ada's first phone")
+    await draft.create_identity()
+    await draft.put(Key(name="first"), b"from the first minute")
+    owner = await lose_draft(folder, draft)
+    journal = await owner.own_journal()
+    assert journal is not None
     guardians = [await open_phone(folder, name) for name in ("Ben", "Cy", "Di", "Eve", "Flo")]
-    journal = await owner.create_identity()
     watcher = owner.watch()
     note = await owner.put(NOTE, b"saved before any guardian accepted")
     assert await owner.wait_acknowledged(note, NOW) == SaveState.PENDING
@@ -170,6 +195,8 @@ async def story(folder: Path) -> None:
     assert event.keys == [NOTE]
 
     identity = await seat_guardians(owner, guardians)
+    await guardians[4].create_identity()  # Ada guards Flo in turn.
+    await seat_guardians(guardians[4], [owner, *guardians[:4]])
     picture = os.urandom(3_000_000)
     unnamed = Key(name="IMG_1.jpg", context="photos")
     await save_in_pieces(owner, unnamed, picture)
@@ -200,6 +227,9 @@ async def story(folder: Path) -> None:
         return (await phone.recovery_progress()).approvals == 2
 
     await take_turns([*guardians, phone], two_approved)
+    [holdup] = await phone.waits_for(recovery.id)
+    assert (holdup.step, holdup.needed) == (kinfold.HoldupStep.YES, 1)
+    assert "Flo's new phone" in [person.name for person in holdup.people]
     try:
         await phone.get(NOTE, Scope.LATEST)
     except KinfoldError.Recovering as error:
@@ -223,6 +253,9 @@ async def story(folder: Path) -> None:
     assert await read_in_pieces(phone, NOTE) == b"saved before any guardian accepted"
     assert await read_in_pieces(phone, PHOTO) == picture
     print("three guardians restored the identity, the note and the photo")
+
+    assert await phone.value(Key(name="first"), Scope.SETTLED) == b"from the first minute"
+    await guard_again(phone, guardians[2])
 
     await ask_to_delete(phone, guardians)
     assert (await phone.status(journal)).deleting_s is not None

@@ -45,6 +45,28 @@ func seatGuardians(_ owner: Phone, _ guardians: [Phone]) async throws -> Identit
     return try await owner.found(holders: Holders(guardians: guardians.map { $0.key() }))
 }
 
+/// Until guardians have joined, only a backup and its printed key outlast the phone.
+func loseDraft(_ folder: URL) async throws -> Phone {
+    let draft = try await open(folder, "Ada's first phone")
+    _ = try await draft.createIdentity()
+    _ = try await draft.put(key: Key(name: "first"), value: Data("from the first minute".utf8))
+    let key = try newBackupKey()
+    let file = folder.appendingPathComponent("draft.backup").path
+    _ = try await draft.backup(key: key, path: file)
+    try await draft.shutdown()
+    let phone = try await open(folder, "Ada")
+    try check(await phone.restore(key: key.lowercased(), path: file).values == 1, "it is back")
+    return phone
+}
+
+/// The ward's app tells that this is the same person's new phone, with no call.
+func guardAgain(_ phone: Phone, _ ward: Phone) async throws {
+    let acceptance = try await phone.accept(invitation: phone.wards()[0].text)
+    try await takeTurns([phone, ward]) {
+        try await ward.samePerson(acceptance: acceptance.text)?.name == "Ada"
+    }
+}
+
 func saveInPieces(_ phone: Phone, _ key: Key, _ value: Data) async throws -> SaveId {
     let upload = try await phone.beginPut(key: key)
     for start in stride(from: 0, to: value.count, by: 1 << 20) {
@@ -105,10 +127,10 @@ func move(_ old: Phone, to new: Phone) async throws {
 }
 
 func story(_ folder: URL) async throws {
-    let owner = try await open(folder, "Ada")
+    let owner = try await loseDraft(folder)
     var guardians: [Phone] = []
     for name in ["Ben", "Cy", "Di", "Eve", "Flo"] { guardians.append(try await open(folder, name)) }
-    let journal = try await owner.createIdentity()
+    let journal = try await owner.ownJournal()!
     try await owner.setPushToken(token: .apns(token: Data(count: 32)))
     try check(await owner.pushStatus().provider == .apns, "the token is kept")
     try await owner.removePushToken()
@@ -120,6 +142,8 @@ func story(_ folder: URL) async throws {
     while let event = await watcher.next(), event != .changed(keys: [noteKey]) {}
 
     let identity = try await seatGuardians(owner, guardians)
+    _ = try await guardians[4].createIdentity()  // Ada guards Flo in turn.
+    _ = try await seatGuardians(guardians[4], [owner] + guardians.prefix(4))
     let picture = Data((0..<3_000_000).map { UInt8($0 % 251) })
     let unnamed = Key(name: "IMG_1.jpg", context: "photos")
     _ = try await saveInPieces(owner, unnamed, picture)
@@ -144,6 +168,8 @@ func story(_ folder: URL) async throws {
     let recovery = try await phone.recover(link: left[0].recoveryLink(journal: journal).text)
     for guardian in left.prefix(2) { try await approve(guardian, recovery) }
     try await takeTurns(left + [phone]) { try await phone.recoveryProgress().approvals == 2 }
+    let holdups = try await phone.waitsFor(id: recovery.id)
+    try check(holdups.map { $0.step } == [.yes] && holdups[0].needed == 1, "it waits for one yes")
     do {
         _ = try await phone.get(key: noteKey, scope: .latest)
         throw Failure(reason: "two guardians were enough to read")
@@ -159,6 +185,7 @@ func story(_ folder: URL) async throws {
     try check(await readInPieces(phone, noteKey) == words, "the note is back")
     try check(await readInPieces(phone, photoKey) == picture, "the photo is back")
     print("three guardians restored the identity, the note and the photo")
+    try await guardAgain(phone, moved)
     for survivor in left + [phone] { try await survivor.shutdown() }
 }
 

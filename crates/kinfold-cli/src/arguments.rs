@@ -9,9 +9,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    batch, care, chain, changes, data, export, folders, list, moving, operations, orphans, passes,
-    people, push_token, recovery, relay, requests, running, service, sign_in, space, stale, status,
-    succession,
+    backup, batch, care, chain, changes, data, export, folders, list, moving, operations, orphans,
+    passes, people, push_token, recovery, relay, requests, running, service, sign_in, space, stale,
+    status, succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -112,6 +112,10 @@ pub enum Command {
 
     /// Make an identity, with this phone as its first device
     Create,
+    /// Write a draft's values to a file, under a key to print
+    Backup(backup::Backup),
+    /// Make a new draft from such a file
+    Restore(backup::Restore),
     /// Give up an identity of which this phone is no working device, and its data with it
     Abandon(succession::Abandon),
     /// Copy the data to a new identity, if this one has lost its quorum of guardians or has halted
@@ -269,6 +273,8 @@ impl Command {
             Self::Sync(command) => command.run(globals),
             Self::Status(command) => command.run(globals),
             Self::Create => people::create(globals),
+            Self::Backup(command) => command.run(globals),
+            Self::Restore(command) => command.run(globals),
             Self::Abandon(command) => command.run(globals),
             Self::Succeed(command) => command.run(globals),
             Self::Invite(command) => command.run(globals),

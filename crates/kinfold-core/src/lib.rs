@@ -14,6 +14,7 @@ pub mod consent;
 pub mod crypto;
 mod dial_rank;
 mod disk;
+mod draft_backup;
 pub mod eligibility;
 mod error;
 mod fact;
@@ -50,6 +51,7 @@ pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use dial_rank::DialRank;
 pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
+pub use draft_backup::{BACKUP_TOKEN_TYPE, BackupKey, BackupSummary};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
 pub use looks::{same_code, same_name};
@@ -57,7 +59,7 @@ pub use looks::{same_code, same_name};
 pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
-pub use node::{KeyEdit, Node, Situation, Taken, Upload};
+pub use node::{Backup, HolderClaim, KeyEdit, Node, Restore, Situation, Taken, Upload};
 pub use pass::Pass;
 #[cfg(feature = "puppets")]
 pub use relay::with_new_goods;

@@ -43,6 +43,8 @@ pub const COPIED_VALUES_MAX: usize = 8;
 pub const PARCEL_PAGE_BYTES_FULL: usize = 1 << 20;
 /// The longest page of a parcel that is read from a file. The first holds a whole vault.
 pub const PARCEL_PAGE_BYTES_MAX: usize = 60 << 20;
+/// The longest page of a backup, and so all that its reader holds. A longer one is damage.
+pub const BACKUP_PAGE_BYTES_MAX: usize = 3 * CHUNK_BYTES;
 /// The largest value. A longer one is refused.
 pub const VALUE_BYTES_MAX: u64 = 128 << 20;
 /// The longest key name, in UTF-8.

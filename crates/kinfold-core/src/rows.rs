@@ -168,6 +168,10 @@ pub(crate) enum Table {
     /// Number 0, in a mailbox: when each pending large value became whole.
     Arrivals = 82,
     // 83 and 84 were of imports into PostgreSQL.
+    /// Number 0, on a device: when it last proposed a guardian change or asked to recover, for display.
+    Proposed = 88,
+    /// On a device: the ids and pins of the last acceptances that have expired.
+    Expired = 89,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

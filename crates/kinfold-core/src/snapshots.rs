@@ -78,7 +78,7 @@ fn tokens() {
         claims: Vec::new(),
     };
     let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &terms, &secret());
-    let acceptance = Acceptance { accepted, name: "Ann".into(), terms: Some(terms) };
+    let acceptance = Acceptance { accepted, name: "Ann".into(), terms: Some(terms), pin: None };
     let tokens: [&dyn ToString; 7] = [
         &seat().first_card(None),
         &invitation,

@@ -21,7 +21,7 @@ const KIND_BYTES_MAX: usize = 24;
 const BODY_BYTES_MIN: usize = 16;
 
 /// Crockford's alphabet, which reads look-alike letters as digits.
-const BASE32: Encoding = data_encoding_macro::new_encoding! {
+pub(crate) const BASE32: Encoding = data_encoding_macro::new_encoding! {
     symbols: "0123456789abcdefghjkmnpqrstvwxyz",
     translate_from: "oil",
     translate_to: "011",
@@ -108,7 +108,7 @@ fn checksum(kind: &str, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 /// Keeps letters, digits and hyphens, in lower case. The checksum catches any loss that matters.
-fn clean(text: &str) -> String {
+pub(crate) fn clean(text: &str) -> String {
     let plain = text.nfkc().filter_map(|character| match character {
         '-' | '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
         _ => character.is_alphanumeric().then_some(character.to_ascii_lowercase()),

@@ -2,6 +2,7 @@
 
 mod claim;
 mod home;
+mod pin;
 mod terms;
 
 use std::fmt;
@@ -12,10 +13,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claim::Claim;
 pub(crate) use self::home::{Certainty, NamedHome, OperatorTag};
+pub(crate) use self::pin::{Person, Pin, SignedPin};
 pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
+use crate::limits::INVITATION_DAYS;
 use crate::roster::Seat;
 use crate::upgrade::tokens as earlier;
 use crate::{
@@ -61,6 +64,8 @@ pub struct Acceptance {
     pub(crate) name: String,
     /// Those of the invitation that it answers.
     pub(crate) terms: Option<Terms>,
+    /// Whose phone it is, if that has an identity or a draft.
+    pub(crate) pin: Option<SignedPin>,
 }
 
 /// The seat that an acceptance offers. Its phone's signature covers the terms too.
@@ -156,6 +161,12 @@ impl Acceptance {
     pub fn code(&self) -> String {
         text::short_code(&self.accepted.id())
     }
+
+    /// When it can no longer be seated, by the inviter's clock. One of an earlier release has no date.
+    pub fn expires_s(&self) -> Option<u64> {
+        let life_s = u64::from(INVITATION_DAYS) * 24 * 3600;
+        self.terms.as_ref().map(|terms| terms.offer.wall_s.saturating_add(life_s))
+    }
 }
 
 impl Accepted {
@@ -182,7 +193,7 @@ impl Accepted {
         Hash::of("kinfold 1 acceptance of terms", &(self.id(), terms))
     }
 
-    fn id(&self) -> Hash {
+    pub fn id(&self) -> Hash {
         Hash::of("kinfold 1 acceptance", &(self.journal, self.role, &self.seat, self.consent))
     }
 }
@@ -261,6 +272,25 @@ impl FromStr for Invitation {
     }
 }
 
+/// The pin follows as a token of its own, which 0.9.0 skips.
+impl fmt::Display for Acceptance {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { accepted, name, terms, pin } = self;
+        f.write_str(&text::to_text("acceptance", &encode(&(accepted, name, terms))))?;
+        pin.iter().try_for_each(|pin| write!(f, "-{}", text::to_text("pin", &encode(pin))))
+    }
+}
+
+impl FromStr for Acceptance {
+    type Err = Error;
+
+    fn from_str(pasted: &str) -> Result<Self, Error> {
+        let (accepted, name, terms) = parse("acceptance", pasted, earlier::acceptance)?;
+        // Without its pin an acceptance is as good as one of 0.9.0.
+        Ok(Self { accepted, name, terms, pin: parse("pin", pasted, |_, _| None).ok() })
+    }
+}
+
 macro_rules! text_form {
     ($token:ident, $kind:literal) => {
         text_form!($token, $kind, |_, bytes| decode(bytes));
@@ -284,7 +314,6 @@ macro_rules! text_form {
 
 text_form!(Card, "card");
 text_form!(ChangeToken, "changes");
-text_form!(Acceptance, "acceptance", earlier::acceptance);
 text_form!(RecoveryLink, "link", earlier::link);
 text_form!(Request, "request");
 text_form!(Revocation, "revocation");

@@ -3,12 +3,14 @@
 //! Nothing is decided here: each call converts its arguments and makes the library's call. The doc
 //! comments are copied into the generated code, so they are written for app developers.
 
+mod backup;
 mod bytes;
 mod changes;
 mod data;
 mod error;
 mod events;
 mod health;
+mod holdups;
 mod moving;
 mod names;
 mod operations;

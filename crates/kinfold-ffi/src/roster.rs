@@ -28,6 +28,9 @@ pub struct Acceptance {
     pub role: Role,
     /// The short code to compare by voice.
     pub code: String,
+    /// When it can no longer be seated, in seconds since 1970. To renew it, have its phone accept a new invitation.
+    #[uniffi(default = None)]
+    pub expires_s: Option<u64>,
 }
 
 /// Shows what a pasted invitation offers, without accepting it.
@@ -87,6 +90,19 @@ impl Phone {
         Ok(acceptance.into())
     }
 
+    /// Whether an acceptance offers the same seat, with the same code, as one that was admitted here, also if
+    /// that has expired. Admit it then with no second call.
+    pub async fn is_renewal(&self, acceptance: String) -> Result<bool> {
+        Ok(self.0.is_renewal(&parse(&acceptance)?).await?)
+    }
+
+    /// The guardian or friend whose new phone has made an acceptance, if that can be told without a call: its
+    /// old seat is revoked, and the relays show that the new phone is a device of the same identity. It dials
+    /// them even if this phone is offline, and throws `Io` if they leave a doubt.
+    pub async fn same_person(&self, acceptance: String) -> Result<Option<kinfold::Holder>> {
+        Ok(self.0.same_person(&parse(&acceptance)?).await?)
+    }
+
     /// The acceptances that are admitted and not yet seated.
     pub async fn admitted(&self) -> Result<Vec<Acceptance>> {
         Ok(self.0.admitted().await?.into_iter().map(Acceptance::from).collect())
@@ -138,6 +154,7 @@ impl From<kinfold::Acceptance> for Acceptance {
             name: acceptance.name().to_owned(),
             role: acceptance.role(),
             code: acceptance.code(),
+            expires_s: acceptance.expires_s(),
         }
     }
 }

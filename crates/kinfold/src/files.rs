@@ -125,17 +125,22 @@ pub(crate) fn resolve(path: &Path) -> PathBuf {
     resolved
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String> {
-    let (mut bytes, name) = (Vec::new(), path.display());
-    let read = File::open(path).and_then(|it| it.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes));
-    read.map_err(|error| {
-        let why = format!("cannot read {name}: {error}");
+/// Says whose fault it is that a file which the caller named cannot be read.
+pub(crate) fn read_error(path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| {
+        let why = format!("cannot read {}: {error}", path.display());
         match error.kind() {
             io::ErrorKind::NotFound => Error::NotFound(why),
             io::ErrorKind::IsADirectory | io::ErrorKind::NotADirectory => Error::Invalid(why),
             _ => Error::Io(why),
         }
-    })?;
+    }
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String> {
+    let (mut bytes, name) = (Vec::new(), path.display());
+    let read = File::open(path).and_then(|it| it.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes));
+    read.map_err(read_error(path))?;
     if bytes.len() as u64 > FILE_BYTES_MAX {
         return Err(Error::Invalid(format!("{name} is over {FILE_BYTES_MAX} bytes")));
     }

@@ -54,7 +54,10 @@ pub use kinfold_core::*;
 pub use locks::lock_beside;
 pub use look_up::{LookUpOptions, look_up};
 pub use net::{Listener, Proxy, Traffic, process_traffic};
-pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
+pub use phone::{
+    BackingUp, Events, Notice, Phone, PhoneOptions, Put, Restoring, check_backup_path,
+    new_backup_key,
+};
 #[cfg(feature = "relay")]
 pub use relay::{
     Admission, ApnsOptions, FcmOptions, Relay, RelayOptions, UrgentMail, WebPushOptions,

@@ -109,7 +109,7 @@ fn verdict(health: &Health) -> String {
     let proved = health.evidence_age_s.map(|age_s| when(Some(wall_s().saturating_sub(age_s))));
     match (health.recoverable, proved) {
         (Some(false), _) if health.guardians.is_empty() => {
-            "Not recoverable: this identity has no guardians yet. Its saves are on this phone alone.".into()
+            "Not recoverable: this identity has no guardians yet. Its saves are on this phone alone, so run `kinfold backup`.".into()
         }
         (Some(false), _) => "Not recoverable: see `kinfold status` for what has failed.".into(),
         (Some(true), Some(proved)) => {

@@ -1,5 +1,6 @@
 //! The commands that act on one phone or relay, grouped by subject.
 
+pub mod backup;
 pub mod batch;
 pub mod care;
 mod cells;
@@ -8,6 +9,7 @@ pub mod changes;
 pub mod data;
 pub mod export;
 pub mod folders;
+mod holdups;
 pub mod list;
 pub mod moving;
 pub mod operations;

@@ -1,15 +1,15 @@
 //! Changes that the guardians must agree on.
 
-use kinfold::{Member, Operation, OperationId, OperationState, Phase, Role, Status};
+use kinfold::{Holdup, Member, Operation, OperationId, OperationState, Phase, Role, Status};
 use serde_json::{Value, json};
 
-use super::people::{Admit, Rules, acceptance_json, choose_admitted};
-use super::{SYNC_HINT, journal_of, requests, status};
+use super::people::{Admit, Rules, acceptance_json, choose_admitted, expiry};
+use super::{SYNC_HINT, holdups, journal_of, requests, status};
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Output, Report, table, word};
+use crate::output::{Output, Report, word};
 
 #[derive(clap::Args)]
 pub struct Waiting {
@@ -101,7 +101,7 @@ impl Devices {
         match self.change {
             None => list(&mut globals.phone()?, |role| role == Role::Device),
             Some(DeviceChange::Add { admit, waiting }) => {
-                let (mut phone, acceptance) = admit.admit(globals, Some(Role::Device))?;
+                let (mut phone, acceptance, _) = admit.admit(globals, Some(Role::Device))?;
                 waiting.propose(&mut phone, globals, Operation::AddDevice(acceptance.phone()))
             }
             Some(DeviceChange::Remove { device, waiting }) => {
@@ -222,9 +222,9 @@ impl Operations {
         match self.action {
             None => {
                 let all = phone.operations()?;
-                let json: Vec<_> = all.iter().map(|(id, state)| to_json(*id, state)).collect();
-                let rows = all.iter().map(|(id, state)| [id.0.to_string(), describe(state)]);
-                Ok(Report::new(json!({ "operations": json })).lines(table(["ID", "STATE"], rows)))
+                let holdups = phone.waits_for(None)?;
+                let (json, lines) = listing(&all, &holdups);
+                Ok(Report::new(json!({ "operations": json, "waits_for": holdups })).lines(lines))
             }
             Some(Action::Wait { id }) => follow(phone, globals, OperationId(id), true),
             Some(Action::Cancel { id }) => {
@@ -292,6 +292,26 @@ pub fn state(phone: &mut Client, id: OperationId) -> Result<OperationState> {
     }
 }
 
+/// Each of `operations` with what it waits for, and then what other devices' waits do.
+pub fn listing(
+    operations: &[(OperationId, OperationState)],
+    all: &[Holdup],
+) -> (Vec<Value>, Vec<String>) {
+    let (mut json, mut lines) = (Vec::new(), Vec::new());
+    for (id, state) in operations {
+        let mut one = to_json(*id, state);
+        one["waits_for"] = json!(holdups::of(all, Some(*id)));
+        json.push(one);
+        lines.push(format!("Operation {} is {}.", id.0, describe(state)));
+        lines.extend(holdups::lines(all, Some(*id)));
+    }
+    let mut others = all.to_vec();
+    others.retain(|it| operations.iter().all(|(id, _)| it.operation != Some(*id)));
+    others.iter_mut().for_each(|it| it.operation = None);
+    lines.extend(holdups::lines(&others, None));
+    (json, lines)
+}
+
 pub fn to_json(id: OperationId, state: &OperationState) -> Value {
     let (name, prior, why) = match state {
         OperationState::Queued => ("queued", None, None),
@@ -306,8 +326,8 @@ pub fn to_json(id: OperationId, state: &OperationState) -> Value {
 pub fn describe(state: &OperationState) -> String {
     match state {
         OperationState::Queued => "queued".into(),
-        OperationState::Proposed(_) => "proposed, and waiting for the guardians".into(),
-        OperationState::Committed(_) => "committed, and taking effect".into(),
+        OperationState::Proposed(_) => "proposed".into(),
+        OperationState::Committed(_) => "committed".into(),
         OperationState::Done(_) => "done".into(),
         OperationState::Refused(why) => format!("refused: {why}"),
     }
@@ -340,13 +360,22 @@ fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) ->
             }
             Ok(match state(phone, id)? {
                 OperationState::Done(_) => Ok(()),
-                state => Err(format!("operation {} is {}", id.0, describe(&state))),
+                state => {
+                    let why =
+                        Vec::from_iter(phone.waits_for(Some(id))?.iter().map(holdups::describe));
+                    Err(format!(
+                        "operation {} is {}, and {}",
+                        id.0,
+                        describe(&state),
+                        why.join(". It ")
+                    ))
+                }
             })
         })?;
     }
-    let state = state(phone, id)?;
-    Ok(with_lateness(phone, to_json(id, &state))?
-        .line(format!("Operation {} is {}.", id.0, describe(&state)))
+    let (mut json, lines) = listing(&[(id, state(phone, id)?)], &phone.waits_for(Some(id))?);
+    Ok(with_lateness(phone, json.remove(0))?
+        .lines(lines)
         .hint_if(!wait && phone.is_alone(), SYNC_HINT))
 }
 
@@ -358,10 +387,11 @@ fn list(phone: &mut Client, wanted: impl Fn(Role) -> bool) -> Result<Report> {
     admitted.retain(|acceptance| wanted(acceptance.role()));
     let unseated = admitted.iter().map(|one| {
         format!(
-            "Admitted as a {}, not seated: {} ({:.12})",
+            "Admitted as a {}, not seated: {} ({:.12}), whose acceptance {}",
             word(one.role()),
             one.name(),
-            one.phone()
+            one.phone(),
+            expiry(one),
         )
     });
     let json = json!({

@@ -1,6 +1,6 @@
 //! Making a phone and an identity, and bringing people in by hand.
 
-use kinfold::{Acceptance, Card, Holders, Invitation, PeerKey, Role};
+use kinfold::{Acceptance, Card, Holder, Holders, Invitation, PeerKey, Role};
 use serde_json::{Value, json};
 
 use super::SYNC_HINT;
@@ -8,7 +8,7 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Report, counted, word};
+use crate::output::{Report, counted, wall_s, when, word};
 use crate::settings::Settings;
 
 const SIXTH_GUARDIAN_HINT: &str = "Six guardians are safer than five: then no single phone that is \
@@ -133,25 +133,52 @@ pub struct Admit {
     /// Refuse it unless it comes from the phone with this contact card
     #[arg(long)]
     card: Option<String>,
+    /// Refuse it unless it is shown to come from the new phone of a holder whose seat is revoked
+    #[arg(long)]
+    same_person: bool,
 }
 
 impl Admit {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let (mut phone, acceptance) = self.admit(globals, None)?;
+        let (mut phone, acceptance, known) = self.admit(globals, None)?;
         let (name, role) = (acceptance.name(), word(acceptance.role()));
         let next = match (super::journal_of(&mut phone, None)?.identity, acceptance.role()) {
             (None, _) => "When everyone is in, run `kinfold found`.",
             (_, Role::Device) => "Seat it with `kinfold devices add`.",
             _ => "Seat them with `kinfold guardians change --add NAME`.",
         };
-        Ok(Report::new(acceptance_json(&acceptance))
-            .line(format!("Admitted {name} as a {role}, with the code {}.", acceptance.code()))
+        let mut json = acceptance_json(&acceptance);
+        json["renewed"] = (known == Known::Renewal).into();
+        let mut next = next.to_owned();
+        if let Known::Holder(old) = &known {
+            json["same_person"] = json!(old);
+            let (new, old) = (acceptance.phone(), old.phone);
+            next = format!(
+                "Seat it with `kinfold guardians change --add {new:.12} --remove {old:.12}`."
+            );
+        }
+        Ok(Report::new(json)
+            .line(match known {
+                Known::No => {
+                    format!("Admitted {name} as a {role}, with the code {}.", acceptance.code())
+                }
+                Known::Renewal => format!("Admitted {name} again, for the same seat as before."),
+                Known::Holder(old) => format!(
+                    "Admitted {name}, which is a device of the same person as {}.",
+                    old.name
+                ),
+            })
+            .line(format!("The acceptance {}.", expiry(&acceptance)))
             .hint(next))
     }
 
     /// Checks and admits the acceptance, which must be for `role` if one is given. It opens the
     /// phone only then, since the command that feeds it may need the phone first.
-    pub fn admit(self, globals: &Globals, role: Option<Role>) -> Result<(Client, Acceptance)> {
+    pub fn admit(
+        self,
+        globals: &Globals,
+        role: Option<Role>,
+    ) -> Result<(Client, Acceptance, Known)> {
         let acceptance: Acceptance = input::token(&self.acceptance)?;
         let card: Option<Card> = self.card.map(|card| input::token(&[card])).transpose()?;
         if role.is_some_and(|role| role != acceptance.role()) {
@@ -161,10 +188,27 @@ impl Admit {
         if card.as_ref().is_some_and(|card| card.contact.key != acceptance.phone()) {
             return Err(Kind::Refused.because("the acceptance is not from that card's phone"));
         }
+        // The phone is let go again, so that a question at the terminal keeps no other command out.
+        let known = match Known::of(
+            &mut globals.phone()?,
+            &acceptance,
+            self.same_person || self.code.is_none(),
+        ) {
+            Err(doubt) if doubt.kind == Kind::Busy && !self.same_person => {
+                globals.output.hint(&format!("Compare the code: {doubt}."));
+                Known::No
+            }
+            known => known?,
+        };
+        if self.same_person && !matches!(known, Known::Holder(_)) {
+            let message = "nothing shows that this is a holder's new phone, so compare its code";
+            return Err(Kind::Refused.because(message));
+        }
         match self.code {
             Some(code) if !input::same_code(&code, &acceptance.code()) => {
                 return Err(Kind::Refused.because("that is not this acceptance's code"));
             }
+            None if known != Known::No => {}
             None if acceptance.role() == Role::Device => {
                 let message = "a device can read everything, so pass --code with the code it shows";
                 return Err(Kind::Invalid.because(message));
@@ -174,7 +218,33 @@ impl Admit {
         }
         let mut phone = globals.phone()?;
         phone.admit(acceptance.clone())?;
-        Ok((phone, acceptance))
+        Ok((phone, acceptance, known))
+    }
+}
+
+/// Whether this phone can tell whose an acceptance is, so that nobody need compare its code.
+#[derive(PartialEq)]
+pub enum Known {
+    No,
+    Renewal,
+    Holder(Holder),
+}
+
+impl Known {
+    fn of(phone: &mut Client, acceptance: &Acceptance, may_look_up: bool) -> Result<Self> {
+        if may_look_up && let Some(holder) = phone.same_person(acceptance.clone())? {
+            return Ok(Self::Holder(holder));
+        }
+        Ok(if phone.is_renewal(acceptance.clone())? { Self::Renewal } else { Self::No })
+    }
+}
+
+/// The end of a sentence about an acceptance.
+pub fn expiry(acceptance: &Acceptance) -> String {
+    match acceptance.expires_s() {
+        None => "has no date".into(),
+        Some(at_s) if at_s < wall_s() => "has expired: send a new invitation".into(),
+        at_s => format!("expires {}", when(at_s)),
     }
 }
 
@@ -258,7 +328,7 @@ pub fn choose_admitted<'a>(who: &str, admitted: &'a [Acceptance]) -> Result<&'a 
 pub fn acceptance_json(acceptance: &Acceptance) -> Value {
     json!({
         "name": acceptance.name(), "phone": acceptance.phone(), "role": acceptance.role(),
-        "code": acceptance.code(),
+        "code": acceptance.code(), "expires_s": acceptance.expires_s(),
     })
 }
 

@@ -112,7 +112,7 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
         subject(question),
         format!("  code          {}", question.code),
         format!("  id            {}", question.id),
-        format!("  approvals     {} of {} needed", question.approvals, question.threshold),
+        format!("  approvals     {}, and it takes {}", question.approvals, question.threshold),
     ];
     if let Subject::Holders { guardians, friends, threshold, wait_s } = &question.subject {
         lines.push(format!("  guardians     any {threshold} of: {}", guardians.join(", ")));

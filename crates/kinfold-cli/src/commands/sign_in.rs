@@ -5,7 +5,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use kinfold::{Contact, IdentityId, JournalId, KeyState, LookUpOptions, LookedUp, Proxy};
+use kinfold::{
+    BackupKey, Contact, IdentityId, JournalId, KeyState, LookUpOptions, LookedUp, Proxy,
+};
 use serde_json::json;
 
 use crate::arguments::Globals;
@@ -21,12 +23,18 @@ pub struct Sign {
     /// What that server gave you for this one sign-in
     #[arg(long, allow_hyphen_values = true)]
     nonce: String,
+    /// Sign with this key, before the identity is founded: the text, a file, or - for standard input
+    #[arg(long, value_name = "KEY", num_args = 1..)]
+    backup_key: Vec<String>,
 }
 
 impl Sign {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let claims = json!({ "aud": self.aud, "nonce": self.nonce });
-        let token = globals.phone()?.sign(claims.to_string())?;
+        let token = match input::token_if_given::<BackupKey>(&self.backup_key)? {
+            Some(key) => key.sign(&claims.to_string())?,
+            None => globals.phone()?.sign(claims.to_string())?,
+        };
         Ok(Report::new(json!({ "token": token })).line(token))
     }
 }

@@ -32,7 +32,8 @@ impl ShowStatus {
             statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);
         let former = phone.former_journal()?;
         held.retain(|status| former.is_none_or(|former| former.journal != status.journal));
-        let open = operations::open(&mut phone)?;
+        let holdups = phone.waits_for(None)?;
+        let (operations, open) = operations::listing(&operations::open(&mut phone)?, &holdups);
         let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
         let (serving, situation) = (!phone.is_alone(), phone.situation()?);
 
@@ -43,16 +44,13 @@ impl ShowStatus {
             "name": card.name, "phone": card.contact.key, "serving": serving, "relays": relays,
             "own": own.first(), "held": held, "open_requests": requests, "situation": situation,
             "former": former,
-            "operations": open.iter().map(|(id, s)| operations::to_json(*id, s)).collect::<Vec<_>>(),
+            "operations": operations, "waits_for": holdups,
         }));
         let rows = held.iter().map(|status| {
             let (size, id) = (HumanBytes(status.bytes).to_string(), format!("{:.12}", id(status)));
             [status.owner.clone(), word(status.role), word(status.phase), size, id]
         });
         let held = table(["HELD FOR", "AS", "PHASE", "SIZE", "IDENTITY"], rows);
-        let open = open
-            .iter()
-            .map(|(id, s)| format!("Operation {} is {}.", id.0, operations::describe(s)));
         Ok(report
             .line(format!(
                 "phone     {} ({:.12}), {}, {}",
@@ -182,7 +180,7 @@ fn journal(status: &Status) -> Vec<String> {
 
 fn phase(phase: Phase) -> &'static str {
     match phase {
-        Phase::Draft => "draft (see `kinfold found`)",
+        Phase::Draft => "draft: on this phone alone (see `kinfold backup` and `found`)",
         Phase::Invited => "invited, and waiting for a seat",
         Phase::Recovering => "recovering (see `kinfold recover`)",
         Phase::CatchingUp => "catching up",

@@ -35,6 +35,8 @@ pub(super) struct Session {
     put: Option<Put>,
     /// The puts of the next batch.
     staged: Vec<KeyEdit>,
+    backup: Option<BackingUp>,
+    restore: Option<Restoring>,
 }
 
 macro_rules! calls {
@@ -90,10 +92,13 @@ calls! { session, phone;
     invite(role: Role) -> Invitation = phone.invite(role);
     accept(invitation: Invitation) -> Acceptance = phone.accept(&invitation);
     admit(acceptance: Acceptance) -> () = phone.admit(&acceptance);
+    is_renewal(acceptance: Acceptance) -> bool = phone.is_renewal(&acceptance);
+    same_person(acceptance: Acceptance) -> Option<Holder> = session.same_person(acceptance);
     admitted() -> Vec<Acceptance> = phone.admitted();
     found(devices: Vec<PeerKey>, holders: Holders) -> IdentityId = phone.found(&devices, &holders);
     holders() -> Holders = phone.holders();
     propose(operation: Operation) -> OperationId = phone.propose(operation);
+    waits_for(id: Option<OperationId>) -> Vec<Holdup> = phone.waits_for(id);
     cancel(id: OperationId) -> () = phone.cancel(id);
     operations() -> Vec<(OperationId, OperationState)> = phone.operations();
 
@@ -106,6 +111,16 @@ calls! { session, phone;
     questions() -> Vec<Question> = phone.questions();
     answer(journal: JournalId, id: Hash, yes: bool) -> () = phone.answer(journal, id, yes);
     object(id: Hash) -> () = phone.object(id);
+
+    begin_backup(key: BackupKey) -> () =
+        async { phone.begin_backup(&key).await.map(|it| session.backup = Some(it)) };
+    backup_piece() -> Option<ByteBuf> =
+        async { begun(session.backup.as_mut())?.next_piece().await.map(|it| it.map(ByteBuf::from)) };
+    backup_summary() -> BackupSummary = async { begun(session.backup.as_ref())?.summary() };
+    begin_restore(key: BackupKey) -> () =
+        async { phone.begin_restore(&key).await.map(|it| session.restore = Some(it)) };
+    restore_piece(bytes: ByteBuf) -> () = async { begun(session.restore.as_mut())?.write(&bytes).await };
+    finish_restore() -> BackupSummary = async { begun(session.restore.take())?.finish().await };
 
     situation() -> Situation = phone.situation();
     request_move() -> MoveRequest = phone.request_move();
@@ -178,6 +193,7 @@ impl Call {
             Self::put { .. }
                 | Self::put_many { .. }
                 | Self::finish_put { .. }
+                | Self::finish_restore { .. }
                 | Self::delete { .. }
                 | Self::apply { .. }
                 | Self::end_orphans { .. }
@@ -197,13 +213,21 @@ impl Call {
                 | Self::list_stale { .. }
                 | Self::export_chain { .. }
                 | Self::parcel_page { .. }
+                | Self::backup_piece { .. }
         )
     }
 }
 
 impl Session {
     pub(super) fn new(phone: Phone) -> Self {
-        Self { events: phone.events(), phone, put: None, staged: Vec::new() }
+        Self {
+            events: phone.events(),
+            phone,
+            put: None,
+            staged: Vec::new(),
+            backup: None,
+            restore: None,
+        }
     }
 
     /// The events since the last call, waiting `at_most` for the first. `None` marks a gap.
@@ -219,6 +243,13 @@ impl Session {
             at_most = Duration::ZERO;
         }
         Ok(notices)
+    }
+
+    async fn same_person(&self, acceptance: Acceptance) -> Result<Option<Holder>> {
+        self.phone.same_person(&acceptance).await.map_err(|error| match error {
+            Error::Io(doubt) => Kind::Busy.because(doubt),
+            error => error.into(),
+        })
     }
 
     async fn scrub(&mut self, bytes: u64) -> Result<Scrubbed> {
@@ -370,6 +401,10 @@ impl Session {
         };
         self.phone.call(read).await
     }
+}
+
+fn begun<T>(work: Option<T>) -> kinfold::Result<T> {
+    work.ok_or_else(|| Error::Invalid("no backup or restore has begun".into()))
 }
 
 fn no_put() -> crate::Failure {

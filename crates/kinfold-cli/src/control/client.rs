@@ -89,10 +89,10 @@ impl Client {
         }
     }
 
-    /// Why the phone is not catching up, apart from work that is under way.
+    /// Why the phone is not catching up, apart from work that is under way. A wait names a draft itself.
     fn obstacles(&mut self) -> Result<Option<String>> {
         let mut shortfalls = self.shortfalls()?;
-        shortfalls.retain(|shortfall| shortfall.cause != Cause::OutOfTime);
+        shortfalls.retain(|it| !matches!(it.cause, Cause::OutOfTime | Cause::Draft));
         Ok((!shortfalls.is_empty()).then(|| reasons(&shortfalls)))
     }
 

@@ -104,7 +104,15 @@ fn a_recovered_guardian_is_seated_again() {
     assert_eq!(world.ok("new", &["health"])["needs_deal"], false);
 
     let accepted = world.ok("new", &["accept", &text(&ward["invitation"])]);
-    world.ok("zoe", &["admit", &text(&accepted["acceptance"])]);
+    world.add_phone("stranger").unwrap();
+    let other = world.ok("stranger", &["accept", &text(&ward["invitation"])]);
+    world.fails(
+        kinfold_cli::Kind::Refused,
+        "zoe",
+        &["admit", &text(&other["acceptance"]), "--same-person"],
+    );
+    let admit = ["admit", &text(&accepted["acceptance"]), "--same-person"];
+    assert_eq!(world.until("zoe", &admit, |_| true).unwrap()["same_person"]["name"], OWNER);
     let change = world.ok("zoe", &["guardians", "change", "--add", "new", "--remove", OWNER]);
     approve_open(&world, &GUARDIANS[..3]);
     world.ok("zoe", &["operations", "wait", &change["operation"].to_string()]);

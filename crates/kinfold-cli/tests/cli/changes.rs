@@ -24,6 +24,30 @@ pub fn approve_open(world: &World, guardians: &[&str]) {
 }
 
 #[test]
+fn an_operation_names_the_guardians_that_it_waits_for() {
+    let mut world = World::founded(2);
+    world.ok(OWNER, &["put", "note", "one", "--wait"]);
+    world.kill_each(&GUARDIANS[2..]);
+    let id = world.ok(OWNER, &["rotate"])["operation"].to_string();
+    let needs_one = |now: &Value| now["operations"][0]["waits_for"][0]["needed"] == 1;
+    let holdup = world.until(OWNER, &["operations"], needs_one).unwrap()["waits_for"][0].take();
+    assert_eq!(holdup["step"], "vote");
+    let mut asleep = GUARDIANS[2..].to_vec();
+    asleep.sort_unstable();
+    let line =
+        format!("waits for 1 of {}, {} and {} to sync, and vote", asleep[0], asleep[1], asleep[2]);
+    for command in
+        [&["status"][..], &["operations"], &["operations", "wait", &id, "--timeout", "0"]]
+    {
+        let said = world.plain(OWNER, command, b"");
+        let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+        assert!(said.contains(&line), "{said}");
+    }
+    world.start(asleep[0]).unwrap();
+    assert_eq!(world.ok(OWNER, &["operations", "wait", &id])["waits_for"], serde_json::json!([]));
+}
+
+#[test]
 fn devices_come_and_go_and_the_chain_shows_it() {
     let mut world = World::founded(2);
     let identity = text(&world.ok(OWNER, &["status", OWNER])["identity"]);

@@ -8,6 +8,7 @@ mod cells;
 mod changes;
 mod damage;
 mod data;
+mod drafts;
 mod fleet;
 mod fleet_runner;
 mod imports;

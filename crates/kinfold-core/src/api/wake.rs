@@ -93,6 +93,7 @@ impl fmt::Display for Shortfall {
                 Cause::DiskFull => "this phone's disk is too full for some facts",
                 Cause::Missing => "this phone once held facts that no peer has offered",
                 Cause::LateCancel => LATE_CANCEL,
+                Cause::Draft => "the saves are on this phone alone until the identity is founded",
                 Cause::OutOfTime => "time ran out with work left",
                 Cause::Unproven => "no quorum of guardians has shown yet that nothing is missing",
                 _ => "this phone knows no relay or phone that it could reach",

@@ -53,6 +53,7 @@ impl Node {
             circle.check(seats.iter()).map_err(Error::Invalid)?;
             let (deal, secret) =
                 node.owner().deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;
+            node.save_pins(journal, &circle)?;
             let (signature, former) = (Signature::NONE, node.env.former().map(|it| it.claimed));
             let mut genesis =
                 Genesis { founding_key, devices: seats, circle, deal, signature, former };

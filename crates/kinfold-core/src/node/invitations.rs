@@ -84,12 +84,13 @@ impl Node {
         }
         let consent = self.consent(id, &seat)?;
         let accepted = Accepted::new(id, role, seat, consent, &terms, self.env.vault.phone());
-        Ok(Acceptance { accepted, name: self.env.config.name.clone(), terms: Some(terms) })
+        let pin = self.pin(&accepted)?;
+        Ok(Acceptance { accepted, name: self.env.config.name.clone(), terms: Some(terms), pin })
     }
 
     /// Keeps an acceptance for a genesis or an operation to seat, until its invitation is 30 days old.
     pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
-        let Acceptance { accepted, name, terms } = acceptance;
+        let Acceptance { accepted, name, terms, pin } = acceptance;
         let terms = terms.as_ref().ok_or_else(|| undated("acceptance"))?;
         if accepted.journal != self.env.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
@@ -105,7 +106,17 @@ impl Node {
             if journal.root.number == 0 {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            node.env.admit(journal, accepted, terms)
+            node.env.admit(journal, accepted, terms, pin.filter(|it| it.is_genuine(accepted)))
+        })
+    }
+
+    /// Whether `acceptance` offers the same seat, with the same code, as one that this device has admitted,
+    /// also if that has expired since. Admitting it then only moves the date, and needs no second call.
+    pub fn is_renewal(&mut self, acceptance: &Acceptance) -> Result<bool> {
+        let Acceptance { accepted, terms, .. } = acceptance;
+        let is_genuine = terms.as_ref().is_some_and(|terms| accepted.is_genuine(terms));
+        self.with(self.env.own()?, |node, journal| {
+            Ok(is_genuine && node.env.has_admitted(journal, accepted)?)
         })
     }
 
@@ -113,10 +124,11 @@ impl Node {
     pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
         self.with(self.env.own()?, |node, journal| {
             let all = node.env.all_admitted(journal)?.into_iter();
-            let acceptance = |Admitted { accepted, terms }| Acceptance {
+            let acceptance = |Admitted { accepted, terms, pin }| Acceptance {
                 name: node.env.first_card(journal.id, &accepted.seat).name,
                 accepted,
                 terms: terms.map(|(terms, _)| terms),
+                pin,
             };
             Ok(all.map(acceptance).collect())
         })
@@ -234,6 +246,7 @@ impl Env {
     }
 
     pub(in crate::node) fn forget_admitted(&mut self, journal: &Journal) -> Result<()> {
+        self.rows.delete(&journal.key(Table::Expired))?;
         let table = journal.key(Table::Admitted);
         self.rows.delete_range(&table, &table.clone().end())
     }

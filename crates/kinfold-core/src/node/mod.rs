@@ -1,5 +1,6 @@
 //! A phone: its journals, its vault and its links, driven by calls and frames.
 
+mod backup;
 mod cache;
 mod cards;
 mod challenges;
@@ -16,6 +17,7 @@ mod founding;
 pub mod fuzzing;
 mod guardian;
 mod health;
+mod holdups;
 mod invitations;
 #[cfg(feature = "liar")]
 pub mod liar;
@@ -29,11 +31,13 @@ mod operations;
 mod orphans;
 mod owner;
 mod parcel;
+mod pins;
 mod questions;
 mod reads;
 mod recovery;
 mod repair;
 mod repair_steps;
+mod restore;
 mod revocations;
 mod saves;
 mod seats;
@@ -47,6 +51,7 @@ mod upgrade;
 mod upkeep;
 mod wakes;
 
+pub use self::backup::Backup;
 use self::cache::Cache;
 use self::env::heard::Heard;
 use self::env::standing::MaySign;
@@ -57,7 +62,9 @@ use self::net::Net;
 pub use self::owner::Upload;
 use self::owner::{Owner, OwnerState};
 pub use self::parcel::Taken;
+pub use self::pins::HolderClaim;
 use self::repair::Repairer;
+pub use self::restore::Restore;
 pub use self::saves::KeyEdit;
 pub use self::situation::Situation;
 use crate::journal::Journal;

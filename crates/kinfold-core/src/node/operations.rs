@@ -93,6 +93,9 @@ impl Node {
             if queued == 0 {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
+            if let Intent::Deal(circle) = &intent {
+                node.save_pins(journal, circle)?;
+            }
             if let Intent::RemoveDevice(phone) = intent {
                 node.env.emit(Event::Leaving(phone));
             }

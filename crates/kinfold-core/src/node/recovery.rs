@@ -108,6 +108,7 @@ impl Node {
         };
         let id = self.owner().queue(intent);
         self.env.vault.own_mut().recovery = Some(id);
+        self.env.note_proposed(id)?;
         self.await_seat(link.journal, Role::Device, seat.key)?;
         Ok((id, request))
     }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use super::Node;
 use super::owner::values::body::Value;
-use super::owner::values::upload::{Spool, Upload, cut_into_chunks, spool_key};
+use super::owner::values::upload::{Upload, cut_into_chunks};
 use super::owner::values::write::batch::Part;
 use super::owner::values::write::{Lost, check_length, check_own_key};
 use crate::limits::{BATCH_KEYS_MAX, CHUNK_BYTES};
 use crate::proposal::Span;
-use crate::rows::missing;
 use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
 
 /// One change of a batch.
@@ -156,16 +155,11 @@ impl Node {
             node.owner().check_can_dismiss(journal, &upload.key, lost)
         })?;
         let mut spans = Vec::new();
-        if let Some(Spool { id, key, chunks }) = &upload.spool {
-            for index in 0..*chunks {
-                let row = spool_key(**id).number(index);
-                let (_, cipher) =
-                    self.env.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
-                let chunk = key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)?;
-                self.env.rows.delete_range(&row, &row.clone().next())?;
+        if let Some(spool) = &upload.spool {
+            for index in 0..spool.chunks {
+                let chunk = self.owner().unspool(spool, index)?;
                 self.add_chunk(&upload.key, &mut spans, &chunk)?;
             }
-            self.env.rows.has_dropped = true;
         }
         cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
             self.add_chunk(&upload.key, &mut spans, chunk)
@@ -176,9 +170,8 @@ impl Node {
 
     fn check_open(&self, upload: &Upload) -> Result<()> {
         upload.failed.clone().map_or(Ok(()), Err)?;
-        let is_here = |spool: &Spool| self.state.spools.open.iter().any(|(id, _)| *id == *spool.id);
         if upload.journal.is_some_and(|id| Some(id) != self.env.own_journal())
-            || !upload.spool.as_ref().is_none_or(is_here)
+            || !upload.spool.as_ref().is_none_or(|spool| self.state.spools.has(spool))
         {
             return Err(Error::Refused("this save was interrupted: start it again".into()));
         }
@@ -199,7 +192,12 @@ impl Node {
         Ok(())
     }
 
-    fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
+    pub(super) fn add_chunk(
+        &mut self,
+        key: &Key,
+        spans: &mut Vec<Span>,
+        chunk: &[u8],
+    ) -> Result<()> {
         self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().write_chunk(journal, key, spans, chunk)
         })

@@ -54,11 +54,15 @@ impl Claims {
         Ok(Self(claims))
     }
 
-    pub fn sign(mut self, identity: IdentityId, seat: &SigningSecret) -> String {
-        self.0.insert("iss".into(), identity.to_string().into());
-        let header = json!({ "alg": ALGORITHM, "typ": TOKEN_TYPE, "kid": SeatKey(seat.public()) });
+    pub fn sign(self, identity: IdentityId, seat: &SigningSecret) -> String {
+        self.sign_as(TOKEN_TYPE, identity.to_string(), seat)
+    }
+
+    pub fn sign_as(mut self, kind: &str, issuer: String, secret: &SigningSecret) -> String {
+        self.0.insert("iss".into(), issuer.into());
+        let header = json!({ "alg": ALGORITHM, "typ": kind, "kid": SeatKey(secret.public()) });
         let part = |json: Value| BASE64URL_NOPAD.encode(json.to_string().as_bytes());
         let input = format!("{}.{}", part(header), part(self.0.into()));
-        format!("{input}.{}", BASE64URL_NOPAD.encode(&seat.sign_text(input.as_bytes())))
+        format!("{input}.{}", BASE64URL_NOPAD.encode(&secret.sign_text(input.as_bytes())))
     }
 }

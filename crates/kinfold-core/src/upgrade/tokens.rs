@@ -3,7 +3,7 @@
 use crate::Contact;
 use crate::cards::CardKey;
 use crate::ids::{decode, encode};
-use crate::token::{Acceptance, Accepted, Invitation, NamedHome, RecoveryLink};
+use crate::token::{Accepted, Invitation, NamedHome, RecoveryLink, Terms};
 
 /// The fields that version 2 added to invitations and links.
 fn no_cards(version: u8) -> Vec<u8> {
@@ -36,12 +36,12 @@ pub(crate) fn invitation(version: u8, bytes: &[u8]) -> Option<Invitation> {
     take_invitation(version, bytes).and_then(|(it, rest)| rest.is_empty().then_some(it))
 }
 
-pub(crate) fn acceptance(version: u8, bytes: &[u8]) -> Option<Acceptance> {
+pub(crate) fn acceptance(version: u8, bytes: &[u8]) -> Option<(Accepted, String, Option<Terms>)> {
     let (accepted, name): (Accepted, _) = match version {
         1 => decode::<Accepted>(bytes).map(|it| (it.clone(), it.seat.first_card(None).name))?,
         _ => decode(bytes)?,
     };
-    Some(Acceptance { accepted, name, terms: None })
+    Some((accepted, name, None))
 }
 
 pub(crate) fn link(version: u8, bytes: &[u8]) -> Option<RecoveryLink> {

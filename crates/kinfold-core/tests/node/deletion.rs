@@ -202,6 +202,12 @@ fn a_copy_that_is_put_back_is_dropped_again() {
 #[test]
 fn whoever_deletes_their_identity_still_guards_their_wards() {
     let mut world = deleting(1);
+    // Without the pin, the ward has no fact to add to the bytes below.
+    let invitation =
+        world.call(NEW, |node| node.create_identity().and_then(|_| node.invite(Role::Guardian)));
+    let text = world.call(OWNER, |node| node.accept(&invitation?)).unwrap().to_string();
+    let unpinned = text.split_once("-kinfold-pin-").unwrap().0.parse().unwrap();
+    world.call(NEW, |node| node.admit(&unpinned)).unwrap();
     let ward = world.found(NEW, &[], &[OWNER, 3, 4, 5, 6], 0);
     let all = Vec::from_iter(0..PHONES);
     pass_days(&mut world, 0, &all);

@@ -96,6 +96,13 @@ fn look_up(world: &mut World, earlier: Option<&LookedUp>) -> LookedUp {
     look_up.finish(&inquiries, None).unwrap()
 }
 
+/// The same for any identity.
+pub fn look_up_in(world: &mut World, journal: JournalId, identity: IdentityId) -> LookedUp {
+    let look_up = Begun(LookUp::new(journal, identity, None).unwrap(), now_s(world));
+    let inquiries = RELAYS.map(|relay| inquire(world, &look_up, relay, |_| {}));
+    look_up.finish(&inquiries, None).unwrap()
+}
+
 /// The epoch, the number of keys, whether a quorum has spoken for them, and the number of doubts.
 fn summary(found: &LookedUp) -> (u64, usize, bool, usize) {
     let set = &found.key_set;

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use jsonwebtoken::jwk::JwkSet;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use kinfold::{
-    Contact, IdentityId, JournalId, KeySet, LookUpOptions, LookedUp, SeatKey, TOKEN_TYPE,
+    BACKUP_TOKEN_TYPE, Contact, IdentityId, JournalId, KeySet, LookUpOptions, LookedUp, SeatKey,
+    TOKEN_TYPE,
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -28,6 +29,14 @@ pub struct Door {
     known: Mutex<HashMap<IdentityId, LookedUp>>,
     /// Which device has named which as leaving. A real server keeps these with the account too.
     named: Mutex<HashMap<IdentityId, HashSet<(SeatKey, SeatKey)>>>,
+    /// The identity that has taken over the account of each backup key. That key signs in no more.
+    linked: Mutex<HashMap<String, IdentityId>>,
+}
+
+#[derive(Deserialize)]
+struct DraftClaims {
+    iss: String,
+    nonce: String,
 }
 
 #[derive(Deserialize)]
@@ -40,13 +49,14 @@ struct Claims {
 
 impl Door {
     pub fn new(audience: &str, relays: Vec<Contact>) -> Self {
-        let (nonces, known, named) = Default::default();
+        let (nonces, known, named, linked) = Default::default();
         Self {
             audience: audience.into(),
             options: LookUpOptions::new(relays),
             nonces,
             known,
             named,
+            linked,
         }
     }
 
@@ -68,8 +78,7 @@ impl Door {
         // These say only whose keys to look up, until `check` has passed.
         let Claims { iss, nonce, leaving } =
             jsonwebtoken::dangerous::insecure_decode_claims(token)?;
-        let given = self.nonces.lock().remove(&nonce);
-        given.filter(|at| at.elapsed() < NONCE_LIFE).ok_or("that nonce is unknown, used or old")?;
+        self.spend(&nonce)?;
         let (keys, objection) = self.key_set(journal, iss).await?;
         let signer = check(token, &keys.to_json(), iss, &self.audience)?;
         // This comes first, because an open removal is itself a reason to doubt the keys.
@@ -77,6 +86,34 @@ impl Door {
             return Err("another device has asked for this one's removal".into());
         }
         objection.map_or(Ok(iss), |why| Err(format!("try again later: {why}").into()))
+    }
+
+    /// The account of someone with no identity yet: the public half of the backup key that signed `token`.
+    pub fn sign_in_draft(&self, token: &str) -> Result<String> {
+        let DraftClaims { iss, nonce } = check_draft(token, &self.audience)?;
+        self.spend(&nonce)?;
+        match self.linked.lock().contains_key(&iss) {
+            true => Err("that account has an identity now, so sign in with a device".into()),
+            false => Ok(iss),
+        }
+    }
+
+    /// Gives a backup key's account to an identity, for good. Both tokens must have the same nonce.
+    pub async fn link(&self, journal: JournalId, token: &str, draft: &str) -> Result<IdentityId> {
+        let DraftClaims { iss, nonce } = check_draft(draft, &self.audience)?;
+        if jsonwebtoken::dangerous::insecure_decode_claims::<Claims>(token)?.nonce != nonce {
+            return Err("the two tokens have different nonces".into());
+        }
+        let identity = self.sign_in(journal, token).await?;
+        match *self.linked.lock().entry(iss).or_insert(identity) == identity {
+            true => Ok(identity),
+            false => Err("that account belongs to another identity".into()),
+        }
+    }
+
+    fn spend(&self, nonce: &str) -> Result<()> {
+        let given = self.nonces.lock().remove(nonce).filter(|at| at.elapsed() < NONCE_LIFE);
+        given.map(drop).ok_or_else(|| "that nonce is unknown, used or old".into())
     }
 
     /// Notes whom `signer` names as `leaving`. Says whether a device has named the signer, and has not been
@@ -127,4 +164,19 @@ pub fn check(token: &str, key_set: &str, identity: IdentityId, audience: &str) -
     validation.set_audience(&[audience]);
     jsonwebtoken::decode::<Claims>(token, &DecodingKey::from_jwk(key)?, &validation)?;
     Ok(kid.parse()?)
+}
+
+/// Checks a token against the key that its own `iss` is.
+fn check_draft(token: &str, audience: &str) -> Result<DraftClaims> {
+    if jsonwebtoken::decode_header(token)?.typ.as_deref() != Some(BACKUP_TOKEN_TYPE) {
+        return Err("that is not a backup key's token".into());
+    }
+    let DraftClaims { iss, nonce } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+    let key: [u8; 32] = hex::FromHex::from_hex(iss)?;
+    let mut validation = Validation::new(Algorithm::EdDSA);
+    validation.set_required_spec_claims(&["iss", "aud"]);
+    validation.set_audience(&[audience]);
+    jsonwebtoken::decode::<DraftClaims>(token, &DecodingKey::from_ed_der(&key), &validation)?;
+    // One key has one name, in whichever case its holder writes it.
+    Ok(DraftClaims { iss: hex::encode(key), nonce })
 }

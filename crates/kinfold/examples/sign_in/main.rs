@@ -1,6 +1,7 @@
 //! A server at which people sign in as their identity. `docs/signing-in.md` shows how to try it.
 //!
 //! `GET /nonce` begins a sign-in. `POST /sign-in/JOURNAL`, with the token as its bearer, ends it.
+//! So does `POST /draft` with a backup key's token. Given as `Draft-Token` to a sign-in, that links its account.
 
 mod door;
 
@@ -42,7 +43,9 @@ async fn respond(
     let answer = match (request.method(), path.strip_prefix("/sign-in/")) {
         (&Method::GET, _) if path == "/nonce" => door.nonce(),
         (&Method::POST, Some(journal)) => sign_in(&door, journal, &request).await,
-        _ => Err("there are only GET /nonce and POST /sign-in/JOURNAL".into()),
+        (&Method::POST, _) if path == "/draft" => bearer(&request)
+            .and_then(|token| Ok(format!("signed in as draft {}", door.sign_in_draft(token)?))),
+        _ => Err("there are only GET /nonce, POST /sign-in/JOURNAL and POST /draft".into()),
     };
     let status = if answer.is_ok() { StatusCode::OK } else { StatusCode::FORBIDDEN };
     let mut response = Response::new(answer.unwrap_or_else(|why| why.to_string()) + "\n");
@@ -51,8 +54,16 @@ async fn respond(
 }
 
 async fn sign_in(door: &Door, journal: &str, request: &Request<Incoming>) -> Result<String> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = header.and_then(|value| value.strip_prefix("Bearer ")).ok_or("no bearer token")?;
+    let (journal, token) = (journal.parse()?, bearer(request)?);
+    let identity = match request.headers().get("draft-token") {
+        Some(draft) => door.link(journal, token, draft.to_str()?).await?,
+        None => door.sign_in(journal, token).await?,
+    };
     // A real server would record the time, and start a session of its own.
-    Ok(format!("signed in as {}", door.sign_in(journal.parse()?, token).await?))
+    Ok(format!("signed in as {identity}"))
+}
+
+fn bearer(request: &Request<Incoming>) -> Result<&str> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    Ok(header.and_then(|value| value.strip_prefix("Bearer ")).ok_or("no bearer token")?)
 }

@@ -1,6 +1,7 @@
 //! A phone: a device of its owner's identity, and a guardian or friend of others.
 
 mod app_vault;
+mod backup;
 mod data;
 mod events;
 mod home;
@@ -19,6 +20,7 @@ use kinfold_core::{Contact, Counters, Node, PeerKey};
 use parking_lot::Mutex;
 
 use self::app_vault::AppVault;
+pub use self::backup::{BackingUp, Restoring, check_backup_path, new_backup_key};
 pub use self::events::{Events, Notice};
 pub(crate) use self::home::{Home, LIST_FILE};
 pub use self::options::PhoneOptions;

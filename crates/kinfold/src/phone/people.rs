@@ -1,13 +1,13 @@
 //! Identities, rosters, operations and recovery.
 
 use kinfold_core::{
-    Acceptance, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId, Key,
-    Operation, OperationId, OperationState, Pass, PeerKey, PushStatus, PushToken, Question,
-    RecoveryLink, RecoveryProgress, Request, Revocation, Role, Status, View,
+    Acceptance, Chain, FactId, Hash, Health, Holder, Holders, Holdup, IdentityId, Invitation,
+    JournalId, Key, Operation, OperationId, OperationState, Pass, PeerKey, PushStatus, PushToken,
+    Question, RecoveryLink, RecoveryProgress, Request, Revocation, Role, Status, View,
 };
 
 use super::{Phone, forward};
-use crate::Result;
+use crate::{Error, LookUpOptions, Result, look_up};
 
 impl Phone {
     forward! {
@@ -30,6 +30,8 @@ impl Phone {
         fn accept(invitation: &Invitation) -> Acceptance;
         /// Keeps an acceptance, so that a genesis or an operation can seat its phone.
         fn admit(acceptance: &Acceptance) -> ();
+        /// Whether an acceptance offers the same seat as one that was admitted here, so that it needs no second call.
+        fn is_renewal(acceptance: &Acceptance) -> bool;
         /// The acceptances that wait for a seat.
         fn admitted() -> Vec<Acceptance>;
         /// Signs the genesis, with this phone and `devices` as the owner's devices.
@@ -38,6 +40,8 @@ impl Phone {
         fn holders() -> Holders;
         /// Asks the guardians to agree on a change. It queues behind this device's earlier ones.
         fn propose(operation: Operation) -> OperationId;
+        /// Whom and what an operation waits for, or with no `id` anything of this phone's identity.
+        fn waits_for(id: Option<OperationId>) -> Vec<Holdup>;
         /// Stops waiting for an operation. One that was already published may still win.
         fn cancel(id: OperationId) -> ();
         /// On a guardian: the link with which the owner's new phone starts a recovery.
@@ -85,6 +89,29 @@ impl Phone {
         /// A JWT that proves to a server that this is a device of its identity. `claims` is a JSON
         /// object with the strings `aud` and `nonce`. The server gets the keys from [`crate::look_up`].
         fn sign(claims: &str) -> String;
+    }
+
+    /// The guardian or friend whose new phone has made `acceptance`, if that can be told without a call: its
+    /// old seat is revoked, and the relays show that the new phone is a device of the same identity.
+    /// It dials them for that, even if this phone is offline. If they leave a doubt, the error is [`Error::Io`].
+    pub async fn same_person(&self, acceptance: &Acceptance) -> Result<Option<Holder>> {
+        let acceptance = acceptance.clone();
+        let Some(claim) = self.call(move |node| node.claimed_holder(&acceptance)).await? else {
+            return Ok(None);
+        };
+        let proxy = self.handle.proxy.lock().clone();
+        let (mailboxes, spares, relays) =
+            (claim.mailboxes, claim.spares.clone(), self.relays().await?);
+        let options = LookUpOptions { mailboxes, spares, proxy, ..LookUpOptions::new(relays) };
+        if options.relays.is_empty() {
+            return Ok(None);
+        }
+        match look_up(claim.journal, claim.identity, None, &options).await {
+            Ok(found) => self.call(move |node| node.judge_claim(claim, &found)).await,
+            // No mailbox has that identity, or it has two chains.
+            Err(Error::NotFound(_) | Error::Refused(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// The journal of which this phone is a device.

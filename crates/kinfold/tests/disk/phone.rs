@@ -1,6 +1,6 @@
 //! A whole phone on the real store and vault. It has a draft, so no peer can make up for a loss.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
@@ -10,7 +10,7 @@ use itertools::iproduct;
 use kinfold::crypto::Rng;
 use kinfold::vault::FileVault;
 use kinfold::{DiskError, Store, Vault};
-use kinfold_core::{Boot, Config, Error, Key, Node, Phase, Result, Scope, Time};
+use kinfold_core::{BackupKey, Boot, Config, Error, Key, Node, Phase, Result, Scope, Time};
 use tempfile::tempdir;
 
 use crate::android::cut_at_each_call;
@@ -23,10 +23,14 @@ use crate::{flip_bit, length, open, pattern, read_all, shell};
 const RUNS: u8 = 12;
 
 fn open_phone(home: &Path, repair: bool) -> Result<Node> {
+    open_phone_with(home, repair, [1; 32])
+}
+
+fn open_phone_with(home: &Path, repair: bool, seed: [u8; 32]) -> Result<Node> {
     let store = kinfold::store::FileStore::open(&home.join("data"), 64 << 10)?;
     let vault = FileVault::open(&home.join("vault"))?;
     let (config, now) = (Config::default(), Time::at(1_800_000_000));
-    Node::open_phone(Box::new(store), Box::new(vault), config, [1; 32], now, repair)
+    Node::open_phone(Box::new(store), Box::new(vault), config, seed, now, repair)
 }
 
 fn key(number: u64) -> Key {
@@ -91,6 +95,47 @@ fn an_error_in_any_call_costs_no_save_that_has_returned() {
             assert_eq!(count_gone(&mut open_phone(home.path(), false).unwrap(), &saved), 0);
         });
     }
+}
+
+#[test]
+fn a_cut_at_any_call_leaves_a_restore_whole_or_not_begun() {
+    let (old, secret) = (tempdir().unwrap(), BackupKey::generate(&mut Rng::new([2; 32])));
+    let saved = BTreeMap::from([(0, 30), (1, 140_000), (2, 3000)].map(|(n, b)| (n, pattern(n, b))));
+    let (mut old, mut file) = (with_draft(old.path()), Vec::new());
+    saved.iter().for_each(|(number, value)| save(&mut old, *number, value).unwrap());
+    let mut backup = old.begin_backup(&secret).unwrap();
+    file.extend(std::iter::from_fn(|| old.backup_piece(&mut backup).unwrap()).flatten());
+    let restore = |phone: &mut Node| -> Result<()> {
+        let mut restore = phone.begin_restore(&secret)?;
+        for piece in file.chunks(100_000) {
+            phone.restore_piece(&mut restore, piece)?;
+            phone.flush()?;
+        }
+        phone.finish_restore(restore)?;
+        phone.flush().map(drop)
+    };
+    let found = RefCell::new(BTreeSet::new());
+    for new_disk in [Disk::new, Disk::of_android] {
+        cut_at_each_call(new_disk, |disk, rng| {
+            let (home, fault) = (crate::tempdir_in_memory(), disk.take_fault());
+            drop(open_phone_with(home.path(), false, [2; 32]).and_then(Node::close));
+            disk.set_fault(fault);
+            let returned =
+                open_phone(home.path(), false).and_then(|mut it| restore(&mut it)).is_ok();
+            disk.set_fault(None);
+            ["data", "vault"].iter().for_each(|it| disk.cut_power(&home.path().join(it), rng));
+            let mut phone = open_phone_with(home.path(), false, [3; 32]).unwrap();
+            let is_whole = phone.own_journal().is_some();
+            assert!(is_whole || !returned);
+            if !is_whole {
+                assert!(phone.journals().is_empty());
+                restore(&mut phone).unwrap();
+            }
+            assert_eq!(count_gone(&mut phone, &saved), 0);
+            found.borrow_mut().insert(is_whole);
+        });
+    }
+    assert_eq!(found.into_inner().len(), 2);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod app_vault;
+mod backup;
 mod bucket;
 mod cells;
 mod cluster;

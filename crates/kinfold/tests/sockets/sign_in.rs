@@ -102,6 +102,43 @@ async fn a_token_checks_across_a_rotation_and_fails_after_a_removal_or_a_recover
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_key_signs_in_until_an_identity_takes_its_account_over() {
+    let cluster = Cluster::start(2).await;
+    let door = Door::new(AUDIENCE, cluster.contacts.clone());
+    let [key, other] = [(); 2].map(|()| kinfold::new_backup_key().unwrap());
+    let token = |key: &kinfold::BackupKey, aud: &str, nonce: &str| {
+        key.sign(&json!({ "aud": aud, "nonce": nonce }).to_string()).unwrap()
+    };
+    let fresh = |key| token(key, AUDIENCE, &door.nonce().unwrap());
+    let (first, typed) = (fresh(&key), key.to_string().to_lowercase().parse().unwrap());
+    let account = door.sign_in_draft(&first).unwrap();
+    assert!(door.sign_in_draft(&first).is_err(), "a nonce is good once");
+    assert_eq!(door.sign_in_draft(&fresh(&typed)).unwrap(), account);
+    assert_ne!(door.sign_in_draft(&fresh(&other)).unwrap(), account);
+    assert!(
+        door.sign_in_draft(&token(&key, "https://other.example", &door.nonce().unwrap())).is_err()
+    );
+    let [claimed, signed] = [&key, &other].map(fresh);
+    let forged =
+        [claimed.rsplit_once('.').unwrap().0, signed.rsplit_once('.').unwrap().1].join(".");
+    assert!(door.sign_in_draft(&forged).is_err());
+
+    let (ann, _guardians, journal) = cluster.family().await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    keys(&cluster, (journal, identity), 0).await;
+    let nonce = door.nonce().unwrap();
+    let (device, draft) = (sign(&ann, &nonce).await, token(&key, AUDIENCE, &nonce));
+    assert!(
+        door.sign_in_draft(&device).is_err()
+            && door.link(journal, &device, &fresh(&key)).await.is_err()
+    );
+    assert_eq!(door.link(journal, &device, &draft).await.unwrap(), identity);
+    assert!(
+        door.sign_in_draft(&fresh(&key)).unwrap_err().to_string().contains("has an identity now")
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
     let cluster = Cluster::start(2).await;
     let (ann, _guardians, journal) = cluster.family().await;

@@ -4,6 +4,7 @@
 //! and changes nothing else.
 
 mod backups;
+mod draft_backup;
 mod forger;
 mod look_up;
 mod parcel;
@@ -16,6 +17,7 @@ mod twins;
 use std::sync::LazyLock;
 
 pub use self::backups::BACKUP;
+pub use self::draft_backup::DRAFT_BACKUP;
 pub use self::look_up::LOOK_UP;
 pub use self::parcel::PARCEL;
 pub use self::secrets::SECRETS;
@@ -186,6 +188,12 @@ mod tests {
     fn changed_parcels_bring_nothing_else_and_cause_no_panic() {
         assert!((PARCEL.seeds)().len() > 4);
         mutate(&PARCEL, 300);
+    }
+
+    #[test]
+    fn changed_backups_of_a_draft_restore_all_or_nothing() {
+        (DRAFT_BACKUP.seeds)().iter().for_each(|seed| (DRAFT_BACKUP.run)(seed));
+        mutate(&DRAFT_BACKUP, 100);
     }
 
     /// Zeros decode as a segment with no facts, on which a walk along its log once stood still.

@@ -4,8 +4,8 @@
 use crate::eligibility::{Aside, Readiness};
 use crate::journal::{Journal, Poll};
 use crate::limits::DEAL_PATIENCE_S;
-use crate::node::Guardian;
 use crate::node::env::standing::MaySign;
+use crate::node::{Env, Guardian};
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Result, SeatKey};
@@ -23,9 +23,8 @@ impl Guardian<'_> {
             return Ok(false);
         };
         let mut has_silence = false;
-        for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
-            has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
-                && !self.env.has_disowned(journal, seat.key)?;
+        for seat in journal.stayers(circle) {
+            has_silence |= self.env.owes_word_on_share(journal, poll, (id, seat.key))?;
         }
         let mut newcomers =
             circle.guardians.iter().filter(|it| journal.epoch.seat(it.key).is_none());
@@ -46,21 +45,10 @@ impl Guardian<'_> {
         poll: &Poll,
         (seat, id): (SeatKey, ProposalId),
     ) -> Result<()> {
-        let mut opened = self.opened_by(journal, seat)?;
+        let mut opened = self.env.opened_by(journal, seat)?;
         opened.retain(|it| poll.proposal(*it).is_some());
         opened.push(id);
         self.env.say(journal, seat, 0, Aside::Opens(opened).body()).map(drop)
-    }
-
-    pub(super) fn opened_by(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-    ) -> Result<Vec<ProposalId>> {
-        Ok(match journal.letter(&mut self.env.rows, seat, None)? {
-            Some(Aside::Opens(opened)) => opened,
-            _ => Vec::new(),
-        })
     }
 
     /// Answers the challenges that it cannot meet with their seal keys alone.
@@ -105,5 +93,30 @@ impl Guardian<'_> {
             }
         };
         Ok(self.heard.wait_until(self.env, until_s) && !self.heard.put_off_vote(self.env))
+    }
+}
+
+impl Env {
+    /// Whether deal `id` waits for the guardian in `seat` to say that its share opens.
+    pub(in crate::node) fn owes_word_on_share(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        (id, seat): (ProposalId, SeatKey),
+    ) -> Result<bool> {
+        Ok(!poll.ready.contains(&(id, seat))
+            && !self.opened_by(journal, seat)?.contains(&id)
+            && !self.has_disowned(journal, seat)?)
+    }
+
+    pub(super) fn opened_by(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Vec<ProposalId>> {
+        Ok(match journal.letter(&mut self.rows, seat, None)? {
+            Some(Aside::Opens(opened)) => opened,
+            _ => Vec::new(),
+        })
     }
 }

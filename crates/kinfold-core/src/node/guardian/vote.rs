@@ -108,7 +108,7 @@ impl Guardian<'_> {
             let has_copied = (is_fresh || self.holds_all_vouched(journal)?)
                 && journal.find_all(&mut self.env.rows, heads)?.is_some();
             let owes_word = journal.stayers(circle).any(|it| it.key == seat)
-                && !self.opened_by(journal, seat)?.contains(id);
+                && !self.env.opened_by(journal, seat)?.contains(id);
             if (has_copied || owes_word) && deal.group.check_share(index, &share) {
                 match has_copied {
                     true => drop(self.env.say(journal, seat, epoch, Body::Ready(*id))?),

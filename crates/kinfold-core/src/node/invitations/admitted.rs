@@ -9,8 +9,8 @@ use crate::node::env::record::{Intent, Moment};
 use crate::node::{DAY_S, Env};
 use crate::roster::Seat;
 use crate::rows::{RowKey, Table, missing};
-use crate::token::{Accepted, Inviter, Offer, Terms};
-use crate::{Error, PeerKey, Result, Role};
+use crate::token::{Accepted, Inviter, Offer, SignedPin, Terms};
+use crate::{Error, Hash, PeerKey, Result, Role};
 
 /// The most acceptances that wait for a seat on one device.
 const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
@@ -20,6 +20,8 @@ pub(in crate::node) struct Admitted {
     pub accepted: Accepted,
     /// Its invitation's terms, and their date by this phone's clocks. Earlier releases kept neither.
     pub terms: Option<(Terms, Moment)>,
+    /// The pin that came when its code was compared.
+    pub pin: Option<SignedPin>,
 }
 
 impl Env {
@@ -35,6 +37,7 @@ impl Env {
         journal: &Journal,
         accepted: &Accepted,
         terms: &Terms,
+        pin: Option<SignedPin>,
     ) -> Result<()> {
         let Offer { wall_s, steady_s, .. } = terms.offer;
         // Steady time is one phone's own.
@@ -45,7 +48,9 @@ impl Env {
             };
         let date = Moment { wall_s, steady_s };
         let terms = Some((terms.clone(), date));
-        let admitted = Admitted { accepted: accepted.clone(), terms };
+        // A renewal needs no call, so a thief of that phone could bring it.
+        let pin = self.earlier_pin(journal, accepted)?.unwrap_or(pin);
+        let admitted = Admitted { accepted: accepted.clone(), terms, pin };
         if self.is_older(date, INVITATION_DAYS) {
             return Err(Error::Refused(format!(
                 "this acceptance answers an invitation that is over {INVITATION_DAYS} days old, or a \
@@ -84,8 +89,10 @@ impl Env {
         let row = row(journal, phone);
         let found = self.rows.first_bytes(&row, &row.clone().next())?;
         let read = |(_, bytes): (_, Vec<u8>)| {
-            let undated = || Some(Admitted { accepted: decode(&bytes)?, terms: None });
-            decode(&bytes).or_else(undated).ok_or_else(missing)
+            let unpinned = || decode(&bytes).or_else(|| Some((decode(&bytes)?, None)));
+            let earlier =
+                || unpinned().map(|(accepted, terms)| Admitted { accepted, terms, pin: None });
+            decode(&bytes).or_else(earlier).ok_or_else(missing)
         };
         found.map(read).transpose()
     }
@@ -118,10 +125,46 @@ impl Env {
             let (seat, date) = (&admitted.accepted.seat, self.date_of(journal, &admitted)?);
             if is_meant(seat) && self.is_older(date, INVITATION_DAYS) {
                 self.rows.delete(&row(journal, seat.phone()))?;
+                let mut expired = self.expired(journal)?;
+                expired.insert(0, (admitted.accepted.id(), admitted.pin));
+                expired.truncate(ADMITTED_MAX);
+                self.rows.put(&journal.key(Table::Expired), &expired)?;
                 names.push(format!("{:?}", self.first_card(journal.id, seat).name));
             }
         }
         Ok(names)
+    }
+
+    /// Whether this device has admitted the very seat of `accepted`, and that is still unused.
+    pub(super) fn has_admitted(&mut self, journal: &Journal, accepted: &Accepted) -> Result<bool> {
+        Ok(self.earlier_pin(journal, accepted)?.is_some()
+            && !journal.was_seated(&mut self.rows, accepted.seat.key)?)
+    }
+
+    /// If this device has admitted that seat before: the pin that it had then, if any.
+    fn earlier_pin(
+        &mut self,
+        journal: &Journal,
+        accepted: &Accepted,
+    ) -> Result<Option<Option<SignedPin>>> {
+        let waiting =
+            self.admitted(journal, accepted.seat.phone())?.map(|it| (it.accepted.id(), it.pin));
+        let (wanted, mut earlier) =
+            (accepted.id(), self.expired(journal)?.into_iter().chain(waiting));
+        Ok(earlier.find(|(id, _)| *id == wanted).map(|(_, pin)| pin))
+    }
+
+    pub(in crate::node) fn admitted_pin(
+        &mut self,
+        journal: &Journal,
+        seat: &Seat,
+    ) -> Result<Option<SignedPin>> {
+        let admitted = self.admitted(journal, seat.phone())?;
+        Ok(admitted.filter(|it| it.accepted.seat == *seat).and_then(|it| it.pin))
+    }
+
+    fn expired(&mut self, journal: &Journal) -> Result<Vec<(Hash, Option<SignedPin>)>> {
+        Ok(self.rows.get(&journal.key(Table::Expired))?.unwrap_or_default())
     }
 
     /// Keeps the dates of the seats that `intent` would give in the vault, where the operation is.

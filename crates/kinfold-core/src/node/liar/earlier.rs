@@ -14,6 +14,7 @@ pub fn accept(node: &mut Node, invitation: &Invitation) -> Result<Acceptance> {
     let seat = as_earlier(node, journal, seat);
     let (consent, phone) = (node.consent(journal, &seat)?, node.env.vault.phone());
     Ok(Acceptance {
+        pin: None,
         accepted: Accepted::new(journal, role, seat, consent, terms, phone),
         ..acceptance
     })

@@ -63,15 +63,21 @@ pub(in crate::node) struct PeerEvidence {
 
 impl Net {
     pub(in crate::node) fn judge_wake(&self, env: &Env) -> Judgement {
-        let followed = env
-            .vault
-            .records()
-            .keys()
-            .filter(|id| self.has_part(env, **id) || self.checks_draft(env, **id));
+        let is_alone = |id| env.is_draft(id) && env.has_saved_in(id);
+        let followed = env.vault.records().keys().filter(|id| {
+            self.has_part(env, **id) || self.checks_draft(env, **id) || is_alone(**id)
+        });
         // A former journal may have no peer left, so it counts only while a no has to go out.
         let followed = followed.filter(|id| !env.is_former(**id) || env.says_no_in(**id));
         let contact = |key| Contact { key, address: self.address_of(env, key) };
-        judge(followed.map(|id| (*id, self.findings(env, *id))), self.is_idle(env), contact)
+        let findings = followed.map(|id| {
+            let mut findings = self.findings(env, *id);
+            // It takes no relay to know that.
+            let is_said = findings.peers.iter().any(|it| it.1 == PeerState::Failed(Cause::Draft));
+            findings.lacks.extend((is_alone(*id) && !is_said).then_some((None, Cause::Draft)));
+            (*id, findings)
+        });
+        judge(findings, self.is_idle(env), contact)
     }
 
     /// Notes that of the heads that the peer on `link` holds, this phone lacks these.

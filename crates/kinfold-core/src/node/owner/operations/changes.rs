@@ -26,6 +26,11 @@ impl OpenOperation {
             _ => self.nonce,
         }
     }
+
+    /// The same, but the rotation that withdraws a change must not be taken for it when it wins.
+    pub(in crate::node) fn nonce_to_propose(&self, epoch: &Epoch) -> u64 {
+        self.nonce_in(epoch) ^ u64::from(matches!(self.intent, Intent::Withdraw(_)))
+    }
 }
 
 impl Owner<'_> {
@@ -117,9 +122,7 @@ impl Owner<'_> {
             return Ok(());
         }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
-        // The rotation that withdraws a change must not be taken for it when it wins.
-        let nonce =
-            operation.nonce_in(&journal.epoch) ^ u64::from(matches!(intent, Intent::Withdraw(_)));
+        let nonce = self.env.vault.own().open[0].nonce_to_propose(&journal.epoch);
         // Guardians are not asked about an outdated one, so it is made again.
         let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
         let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
@@ -185,8 +188,11 @@ impl Owner<'_> {
                 self.say_proposal(journal, proposer, proposal)?;
                 self.env.vault.own_mut().open[0].proposed = Some((number, proposer));
                 self.env.set_state(id, OperationState::Proposed(prior));
-                // Its wait for newcomers begins now.
-                self.env.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
+                if matches!(intent, Intent::Deal(_)) {
+                    // Its wait for newcomers begins now.
+                    self.env.due.insert(journal.id);
+                    self.env.note_proposed(id)?;
+                }
             }
         }
         Ok(())

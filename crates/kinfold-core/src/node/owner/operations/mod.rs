@@ -15,6 +15,7 @@ use crate::node::env::record::{Intent, OpenOperation};
 use crate::node::env::standing::{MaySign, Standing};
 use crate::node::{Env, Owner};
 use crate::roster::{Circle, Seat};
+use crate::rows::{RowKey, Table};
 use crate::{Event, JournalId, OperationId, OperationState, PeerKey, Result};
 
 pub(in crate::node) const NO_ROOM: &str = "the identity's commits have used their room: a guardian change, even to the \
@@ -107,6 +108,17 @@ impl Env {
             Intent::RemoveDevice(phone) if phone.0 != self.vault.phone().public() => Some(phone),
             _ => None,
         }
+    }
+
+    /// Notes the time from which the guardians can count a wait for operation `id`.
+    pub(in crate::node) fn note_proposed(&mut self, id: OperationId) -> Result<()> {
+        self.rows.put(&RowKey::new(0, Table::Proposed), &(id, self.now.wall_s))
+    }
+
+    /// That time by the wall clock, if this data folder has it.
+    pub(in crate::node) fn proposed_s(&mut self, id: OperationId) -> Result<Option<u64>> {
+        let noted = self.rows.get::<(OperationId, u64)>(&RowKey::new(0, Table::Proposed))?;
+        Ok(noted.filter(|(of, _)| *of == id).map(|(_, wall_s)| wall_s))
     }
 
     pub(in crate::node) fn refuse_all(&mut self, why: &str) {

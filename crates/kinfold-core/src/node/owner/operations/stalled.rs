@@ -2,10 +2,10 @@
 
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{DEAL_PATIENCE_S, GRACE_S, NEWCOMER_AHEAD_S};
-use crate::node::Owner;
 use crate::node::env::record::{Intent, OpenOperation};
+use crate::node::{Env, Owner};
 use crate::proposal::{Change, Proposal};
-use crate::roster::Circle;
+use crate::roster::{Circle, Seat};
 use crate::{Result, SeatKey};
 
 impl Owner<'_> {
@@ -17,7 +17,24 @@ impl Owner<'_> {
         journal: &Journal,
         circle: &Circle,
     ) -> Result<bool> {
-        let mut passed_over = 0;
+        let awaited = self.awaited_seal_keys(journal, circle)?;
+        if awaited
+            .iter()
+            .any(|(_, until_s)| until_s.is_some_and(|it| !self.heard.wait_until(self.env, it)))
+        {
+            return Ok(true);
+        }
+        Ok(awaited.len() >= circle.quorum()
+            || (!awaited.is_empty() && self.heard.put_off_vote(self.env)))
+    }
+
+    /// Those who stay and have given no seal key, each with the steady time until which a deal waits for it, if it does.
+    pub(in crate::node) fn awaited_seal_keys<'a>(
+        &mut self,
+        journal: &'a Journal,
+        circle: &'a Circle,
+    ) -> Result<Vec<(&'a Seat, Option<u64>)>> {
+        let mut awaited = Vec::new();
         for seat in journal.stayers(circle) {
             if self.env.newest_seal_key(journal, seat)?.is_some() {
                 continue;
@@ -27,14 +44,10 @@ impl Owner<'_> {
             let given_s =
                 given.filter_map(|(nonce, _)| Some(self.env.time_of(journal, nonce)?.steady_s));
             let since_s = given_s.fold(self.env.steady_s().saturating_sub(unanswered_s), u64::max);
-            if !self.env.has_disowned(journal, seat.key)?
-                && !self.heard.wait_until(self.env, since_s + DEAL_PATIENCE_S)
-            {
-                return Ok(true);
-            }
-            passed_over += 1;
+            let is_lost = self.env.has_disowned(journal, seat.key)?;
+            awaited.push((seat, (!is_lost).then_some(since_s + DEAL_PATIENCE_S)));
         }
-        Ok(passed_over >= circle.quorum() || (passed_over > 0 && self.heard.put_off_vote(self.env)))
+        Ok(awaited)
     }
 
     /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
@@ -77,8 +90,7 @@ impl Owner<'_> {
             }
             return Ok(false);
         }
-        let most_s = if self.env.vault.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
-        if !self.wait_out_stall(operation.nonce, most_s) {
+        if !self.wait_out_stall(operation) {
             return Ok(false);
         }
         let why = format!("{} did not confirm the new seat in time", names.join(" and "));
@@ -116,16 +128,22 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Whether the operation with `nonce` has waited for `most_s`.
-    fn wait_out_stall(&mut self, nonce: u64, most_s: u64) -> bool {
-        let since_s = match self.env.vault.own().stalled {
-            Some((timed, since_s)) if timed == nonce => since_s,
-            _ => {
-                let since_s = self.env.end_of_wait(0);
-                self.env.vault.own_mut().stalled = Some((nonce, since_s));
-                since_s
-            }
-        };
-        self.heard.wait_until(self.env, since_s.saturating_add(most_s))
+    /// Whether `operation` has waited for its newcomers for as long as it will.
+    fn wait_out_stall(&mut self, operation: &OpenOperation) -> bool {
+        if self.env.withdrawal_s(operation).is_none() {
+            self.env.vault.own_mut().stalled = Some((operation.nonce, self.env.end_of_wait(0)));
+        }
+        self.env.withdrawal_s(operation).is_some_and(|at_s| self.heard.wait_until(self.env, at_s))
+    }
+}
+
+impl Env {
+    /// The steady time at which a guardian change is withdrawn, if it waits for a newcomer.
+    pub(in crate::node) fn withdrawal_s(&self, operation: &OpenOperation) -> Option<u64> {
+        let own = self.vault.own();
+        let most_s = if own.open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
+        own.stalled
+            .filter(|it| it.0 == operation.nonce)
+            .map(|(_, since_s)| since_s.saturating_add(most_s))
     }
 }

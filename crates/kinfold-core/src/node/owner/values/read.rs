@@ -6,7 +6,7 @@ use super::body::{Mutation, Value};
 use super::index::RESERVED;
 use super::parked::ParkedKeys;
 use super::writes::{Keys, Write};
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Owner;
 use crate::node::owner::values::reader::KeyCheck;
@@ -185,6 +185,33 @@ impl Owner<'_> {
             keys.skip();
         }
         Ok(entries)
+    }
+
+    /// Up to `count` keys of all contexts that come after `after`, each with the preferred value that it
+    /// had when `cut` was all that this phone held.
+    pub(in crate::node) fn values_within(
+        &mut self,
+        journal: &Journal,
+        cut: &Cut,
+        after: Option<&Key>,
+        count: usize,
+    ) -> Result<Vec<(Key, Version)>> {
+        let (from, mut values) = (after.cloned().unwrap_or_default(), Vec::new());
+        let mut keys = self.shown_keys(journal, &from.context, &from.name, Scope::Latest, count)?;
+        while values.len() < count
+            && let Some(key) = keys.key(self, journal)?
+        {
+            if key != from && !key.context.starts_with(RESERVED) {
+                let mut writes = Vec::new();
+                for newest in keys.newest(&mut self.env.rows)? {
+                    writes.extend(self.write_within(journal, &key, &newest, cut)?);
+                }
+                let versions = self.reduce(journal, &key, writes, Scope::Latest, 0)?;
+                values.extend(versions.into_iter().next().map(|version| (key, version)));
+            }
+            keys.skip();
+        }
+        Ok(values)
     }
 
     /// What a listing shows of `key`, whose last write in each branch is among `newest`.

@@ -47,6 +47,13 @@ pub(in crate::node) struct Spools {
     is_swept: bool,
 }
 
+impl Spools {
+    /// Whether `spool` is of this opening of the node.
+    pub fn has(&self, spool: &Spool) -> bool {
+        self.open.iter().any(|(id, _)| *id == *spool.id)
+    }
+}
+
 impl Owner<'_> {
     /// Deletes the spools whose uploads have been dropped.
     pub(in crate::node) fn sweep_spools(&mut self) -> Result<()> {
@@ -89,6 +96,15 @@ impl Owner<'_> {
         self.env.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
         *chunks += 1;
         Ok(())
+    }
+
+    /// Takes chunk `index` out of `spool`.
+    pub(in crate::node) fn unspool(&mut self, spool: &Spool, index: u64) -> Result<Vec<u8>> {
+        let (rows, row) = (&mut self.env.rows, spool_key(*spool.id).number(index));
+        let (_, cipher) = rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
+        rows.delete_range(&row, &row.clone().next())?;
+        rows.has_dropped = true;
+        spool.key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)
     }
 }
 

@@ -1,0 +1,68 @@
+//! Before five friends have joined.
+
+use std::fs;
+
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{OWNER, compare_folders, write_sample};
+
+use crate::support::{World, str};
+
+#[test]
+fn a_draft_comes_back_from_its_backup_and_the_key_as_it_is_typed() {
+    let mut world = World::draft();
+    let [sample, file, cut, copy] = ["sample", "file", "cut", "copy"].map(|it| world.home(it));
+    write_sample(&sample).unwrap();
+    world.ok(OWNER, &["import", str(&sample)]);
+    for command in ["sync", "health", "status"] {
+        let said = world.plain(OWNER, &[command], b"");
+        let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+        assert!(said.contains("on this phone alone"), "{said}");
+    }
+    let key = world.ok(OWNER, &["backup", str(&file)])["key"].as_str().unwrap().to_owned();
+    world.fails(Kind::Refused, OWNER, &["backup", str(&file)]);
+    world.start(OWNER).unwrap();
+    let made = world.ok(OWNER, &["backup", str(&file), &key]);
+    let other = world.ok(OWNER, &["backup", str(&cut)])["key"].as_str().unwrap().to_owned();
+    world.fails(Kind::Refused, OWNER, &["backup", str(&file), &other]);
+    world.fails(Kind::Refused, OWNER, &["restore", str(&file), &key]);
+
+    world.add_phone("new").unwrap();
+    let typo = format!("{}{}", if key.starts_with('2') { '3' } else { '2' }, &key[1..]);
+    assert!(world.fails(Kind::Invalid, "new", &["restore", str(&file), &typo]).contains("group 1"));
+    assert!(
+        world.fails(Kind::Refused, "new", &["restore", str(&file), &other]).contains("no typo")
+    );
+    let bytes = fs::read(&file).unwrap();
+    fs::write(&cut, &bytes[..bytes.len() - 1]).unwrap();
+    assert!(world.fails(Kind::Invalid, "new", &["restore", str(&cut), &key]).contains("cut short"));
+    assert_eq!(world.ok("new", &["status"])["situation"], "new");
+
+    let typed = key.to_lowercase();
+    let typed = Vec::from_iter(typed.split('-'));
+    let restored = world.ok("new", &[&["restore", str(&file)], &typed[..]].concat());
+    assert_eq!((&restored["values"], &restored["made_s"]), (&made["values"], &made["made_s"]));
+    world.ok("new", &["export", str(&copy)]);
+    compare_folders(&sample, &copy, &world.home("new")).unwrap();
+
+    let sign = ["sign", "--aud", "a", "--nonce", "n", "--backup-key"];
+    let token = world.ok("no home", &[&sign, &typed[..]].concat());
+    assert_eq!(token, world.ok(OWNER, &[&sign[..], &[&key]].concat()));
+}
+
+#[test]
+fn a_renewed_acceptance_needs_no_code() {
+    let world = World::draft();
+    world.add_phone("tablet").unwrap();
+    let accept = || {
+        let invitation = world.ok(OWNER, &["invite", "device"]);
+        world.ok("tablet", &["accept", invitation["invitation"].as_str().unwrap()])
+    };
+    let first = accept();
+    let [text, code] = ["acceptance", "code"].map(|it| first[it].as_str().unwrap());
+    world.fails(Kind::Invalid, OWNER, &["admit", text]);
+    assert_eq!(world.ok(OWNER, &["admit", text, "--code", code])["renewed"], false);
+    let again = world.ok(OWNER, &["admit", accept()["acceptance"].as_str().unwrap()]);
+    assert_eq!(again["renewed"], true);
+    assert_eq!(world.ok(OWNER, &["devices"])["admitted"][0]["expires_s"], again["expires_s"]);
+    assert!(again["expires_s"].is_u64());
+}
