@@ -10,6 +10,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [One log for a device, or a lane for bulk](bulk-lane.md)
 - [The order of photos and notes](order-of-photos.md)
 - [What a byte of a large value costs](bulk-copies.md)
+- [A draft's backup holds its values, and no key](a-drafts-backup.md)
 - [Who carries a save: its origin, friends, or mailboxes](carriers.md)
 - [No save vanishes without a word](edits-and-orphans.md)
 - [A device's index: packed pages, filled by merging](index-pages.md)
@@ -25,6 +26,8 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 
 ## Agreement, seats and keys
 
+- [An operation says whom it waits for](holdups.md)
+- [A holder's seat says whose it is](pins.md)
 - [A successor for a lost quorum](a-successor.md)
 - [Agreement: who drives it, and whether it needs ballots](agreement-rounds.md)
 - [Every removal ends in a commit](bars.md)

@@ -1,0 +1,42 @@
+# A draft's backup holds its values, and no key
+
+**Decision:** a backup is the values as of one moment, under 128 printed bits. A restore makes a new draft, in one flush.
+[The format](../docs/formats.md#a-drafts-backup) is in `draft_backup/`.
+
+## The problem
+
+A password manager was written on 0.9.0 as a new user would. Until five friends had joined, all its data was on one phone, and it could not sign in.
+
+## What to keep
+
+| Option | Why, or why not |
+| --- | --- |
+| Stand-in guardians that the operator runs | They alone would give a draft a second device. But they need a new rule in key derivation and in every proposal, a third save state, and about 250 TB for 20 million people. |
+| The draft with its founding key | Nothing can stop two geneses, since they share no guardian. In a trial, a cloned draft that was founded twice gave two identities under one journal id, and both founders lost their seats. |
+| **Chosen:** the values alone | A draft has no identity to keep. A restore loses history and acceptances. |
+
+## All or nothing
+
+| Option | Why, or why not |
+| --- | --- |
+| Save each page as it is read, and abandon the draft on an error | A kill leaves a draft with some values, which looks whole. |
+| Read the file twice, first to check it | A stream cannot be read twice, a file can change between, and a kill still leaves a part. |
+| **Chosen:** pages wait in an upload's spool, and one call saves them all | It has no state of its own to recover, since a spool is swept at the next opening. Each byte is written twice, and other calls wait during the last step. |
+
+A backup takes many calls, and the app may save between them. Listing the keys page by page then loses a value that is renamed from ahead of the backup to behind it.
+So a backup notes the last fact of each branch, and reads each key as of those. The index already keeps older writes, so this takes no memory and no write.
+
+The design had backups of only what has changed. They are not built: a restore would have to know that it has the last of a chain of files, and a whole backup is cheap.
+
+## The key
+
+It has 32 bits of checksum, so a typo is told from a wrong key, and a key is found inside a pasted note. Trying each single change also names the group with the typo.
+The header has 8 bytes of the key's hash. They are read only when the first page does not open, so damage to them is never called a wrong key.
+
+## Renewing an acceptance
+
+The same phone gives the same seat and code for a later invitation, so the device need only remember that it has admitted that seat.
+`found` forgets expired acceptances, which is just when the owner learns of them, so their ids stay in one row.
+Knowing the phone's key would also work across commits, but a stolen phone takes a new seat once its old one is revoked, and would then get in with no call.
+A thief who has a waiting guardian's phone and a new invitation can still renew. That gives him one seat.
+
