@@ -125,3 +125,29 @@ fn and_the_token_of_another_phone() {
     let token = world.call(SECOND, |node| node.changes(None, 1)).unwrap().token;
     assert_eq!(world.call(OWNER, |node| node.changes(Some(&token), 1)).unwrap().keys, None);
 }
+
+#[test]
+fn pages_of_pending_keys_show_what_is_saved_and_acknowledged_between_them() {
+    let mut world = World::new(1);
+    (0..40).for_each(|index| _ = world.put(OWNER, &format!("settled {index}"), b""));
+    world.run();
+    world.only(&[]);
+    for name in ["a", "b", "c", "e", "f", "g", "h"] {
+        world.put(OWNER, name, b"");
+    }
+    let page = |world: &mut World, after: Option<&str>, count| {
+        let list =
+            |node: &mut Node| node.list_pending(&Key::default(), after, count, Scope::Latest);
+        let (entries, next) = world.call(OWNER, list).unwrap();
+        (String::from_iter(entries.into_iter().map(|it| it.key.name)), next.is_some())
+    };
+    assert_eq!(page(&mut world, None, 2), ("ab".into(), true));
+    assert_eq!(page(&mut world, Some("b"), 1), ("c".into(), true));
+    world.put(OWNER, "d", b"");
+    assert_eq!(page(&mut world, Some("c"), 2), ("de".into(), true));
+    assert_eq!(page(&mut world, Some("a"), 1), ("b".into(), true));
+    assert_eq!(page(&mut world, Some("b"), 9), ("cdefgh".into(), false));
+    assert_eq!(page(&mut world, None, 1), ("a".into(), true));
+    world.only(&ROSTER);
+    assert_eq!(page(&mut world, Some("a"), 9), (String::new(), false));
+}

@@ -1,11 +1,25 @@
 //! Listing the keys that have a save which is not acknowledged.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::writes::Keys;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
 use crate::{Entry, Key, Result, SaveState, Scope};
+
+/// A listing keeps this many names from one page to the next: about 2 MiB, or 33 with the longest.
+const WINDOW_NAMES: usize = 1 << 15;
+
+/// The names that come `after` a page, and what was `indexed` when they were found.
+pub(in crate::node::owner) struct Window {
+    prefix: Key,
+    after: String,
+    indexed: Cut,
+    names: BTreeSet<String>,
+    /// Whether no name follows those.
+    is_last: bool,
+}
 
 /// The first `count` names that it is offered in the context of `prefix`, which start with that and come `after` one.
 struct Candidates<'a> {
@@ -64,24 +78,13 @@ impl Owner<'_> {
         Ok((entries, next))
     }
 
-    /// Each page opens all unsettled facts. If that comes to more than the journal has, as in a
-    /// large import, the pages walk the index instead.
     fn find_candidates(&mut self, journal: &Journal, found: &mut Candidates) -> Result<()> {
         let Key { context, name } = found.prefix;
         let from = found.after.unwrap_or_default().max(name.as_str());
-        let unsettled = || {
-            journal.branches().flat_map(|(tip, branch)| {
-                let first = journal.root.settled.get(tip.branch).max(branch.start) + 1;
-                (first..=tip.seq).map(move |seq| Place { seq, ..tip })
-            })
-        };
-        let facts = unsettled().count();
-        if facts.saturating_mul(facts / found.count) as u64 <= journal.fact_count() {
-            for place in unsettled() {
-                if let Some(key) = self.key_at(journal, place)? {
-                    found.offer(key);
-                }
-            }
+        let facts: u64 = unsettled(journal).map(|(_, seqs)| seqs.end - seqs.start).sum();
+        // If much of the journal is pending, as in a large import, the index is the shorter way.
+        if facts.saturating_mul(2 + facts / WINDOW_NAMES as u64) <= journal.fact_count() {
+            self.offer_unsettled(journal, found)?;
         } else {
             let mut keys = Keys::at(journal, context, from);
             while keys.key(&mut self.env.rows)?.is_some_and(|key| found.offer(key)) {
@@ -95,4 +98,43 @@ impl Owner<'_> {
         }
         Ok(())
     }
+
+    /// Offers the keys of the unsettled facts. It opens all of those once for each window, and not for each page.
+    fn offer_unsettled(&mut self, journal: &Journal, found: &mut Candidates) -> Result<()> {
+        let Candidates { prefix, after, count, .. } = *found;
+        let kept = self.reader(journal).pending.take().filter(|it| {
+            (&it.prefix, Some(it.after.as_str())) == (prefix, after)
+                && it.indexed == journal.root.local.indexed
+                && (it.is_last || it.names.len() >= count)
+        });
+        let (mut names, is_last) = match kept {
+            Some(window) => (window.names, window.is_last),
+            None => {
+                let (count, names) = (count.max(WINDOW_NAMES), BTreeSet::new());
+                let mut window = Candidates { prefix, after, count, names };
+                for (branch, seqs) in unsettled(journal) {
+                    for seq in seqs {
+                        if let Some(key) = self.key_at(journal, Place { branch, seq })? {
+                            window.offer(key);
+                        }
+                    }
+                }
+                let is_last = window.names.len() < count;
+                (window.names, is_last)
+            }
+        };
+        found.names.extend(std::iter::from_fn(|| names.pop_first()).take(count));
+        if let Some(after) = found.names.last().filter(|_| !names.is_empty()).cloned() {
+            let (prefix, indexed) = (prefix.clone(), journal.root.local.indexed.clone());
+            self.reader(journal).pending = Some(Window { prefix, after, indexed, names, is_last });
+        }
+        Ok(())
+    }
+}
+
+/// Each branch, with its positions that are not settled.
+fn unsettled(journal: &Journal) -> impl Iterator<Item = (usize, Range<u64>)> {
+    journal.branches().map(|(tip, branch)| {
+        (tip.branch, journal.root.settled.get(tip.branch).max(branch.start) + 1..tip.seq + 1)
+    })
 }

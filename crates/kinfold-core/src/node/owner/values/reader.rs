@@ -24,6 +24,8 @@ pub(in crate::node) struct Reader {
     pub(in crate::node::owner) parked: ParkedCache,
     /// Where the last page of a history has ended.
     pub(in crate::node::owner) history: Option<Way>,
+    /// Where the last page of pending keys has ended.
+    pub(in crate::node::owner) pending: Option<super::pending::Window>,
     /// The data keys that were used last, by their numbers.
     pub(in crate::node::owner) keys: Vec<(u64, DataKey)>,
     pub key_check: KeyCheck,
