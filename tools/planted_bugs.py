@@ -490,6 +490,14 @@ KINDS |= dict.fromkeys(CELL_BUGS, "honest --cells")
 HOME = "node/env/journal_home.rs"
 # These need real files, or an order of wakes that no seed draws, so each has a test that must fail.
 TESTED: dict[str, tuple[str, Edit]] = {
+    "half-a-batch-is-parked": (
+        "keeping_the_orphans_of_a_rename_that_lacks_a_chunk_leaves_the_old_name",
+        Edit("node/owner/values/parked/chunks.rs", "save.log.lane != Lane::Bulk", "true"),
+    ),
+    "photos-fill-the-quota": (
+        "a_note_fits_once_photos_have_filled_the_quota",
+        Edit("journal/room/shares.rs", "self.quota_bytes / 32", "0"),
+    ),
     "one-receipt-for-all-photos": (
         "a_photo_is_acknowledged_before_its_device_has_fetched_anothers_film",
         Edit("statement.rs", "Self::BulkOf(log.seat)", "Self::Bulk"),

@@ -149,6 +149,41 @@ fn first_chunk(world: &World) -> usize {
     runs.position(|(_, row)| row.len() > 60_000).unwrap()
 }
 
+/// An acknowledged photo is renamed and gets a caption, and then damage hits a chunk of its new copy.
+fn rename_that_lacks_a_chunk() -> (World, Vec<u8>) {
+    let (mut world, photo) = (World::new(1), bytes(1, 300_000));
+    world.put(OWNER, "old", &photo);
+    world.run();
+    world.only(&[]);
+    let chunk = runs(&world, OWNER);
+    let changes = [
+        KeyEdit::Put("new".into(), photo.clone()),
+        KeyEdit::Put("caption".into(), b"beach".into()),
+        KeyEdit::Delete("old".into()),
+    ];
+    world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
+    hit_one(&mut world, RUNS, chunk);
+    (world, photo)
+}
+
+#[test]
+fn keeping_the_orphans_of_a_rename_that_lacks_a_chunk_leaves_the_old_name() {
+    let (mut world, photo) = rename_that_lacks_a_chunk();
+    let kept = meet_and_keep(&mut world, &ROSTER);
+    assert!(world.settled(SECOND, "old") == [photo], "the photo has no name");
+    assert_eq!(kept, ["caption"]);
+    assert!(world.status(OWNER).lost_facts > 0);
+}
+
+#[test]
+fn a_successor_has_the_rest_of_such_a_batch_only_as_orphans() {
+    let (mut world, photo) = rename_that_lacks_a_chunk();
+    world.call(OWNER, |node| node.succeed(true)).unwrap();
+    let orphans = world.call(OWNER, |node| node.orphans(None, 9)).unwrap();
+    assert_eq!(Vec::from_iter(orphans.into_iter().map(|it| it.key.name)), ["caption"]);
+    assert!(latest(&mut world, OWNER, "old") == [photo]);
+}
+
 #[test]
 fn a_parked_delete_hides_its_value_though_the_run_that_orders_them_was_mended() {
     let (mut world, naming) = large_values_and_a_run_that_names_them();

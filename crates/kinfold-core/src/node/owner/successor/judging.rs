@@ -146,7 +146,9 @@ impl Owner<'_> {
                 continue;
             }
             let source = verdict.source(version.clone(), Kind::Put);
-            if self.parked_state(former, version.save.log)? != Some(SaveState::Pending) {
+            if self.parked_state(former, version.save.log)? != Some(SaveState::Pending)
+                || self.is_of_broken_batch(former, version.save)?
+            {
                 verdict.open.push(source);
                 continue;
             }

@@ -39,7 +39,11 @@ impl Owner<'_> {
             let versions = all.entry(key).or_default();
             for put in puts {
                 let listed = versions.iter().find(|it| it.save == put.save);
-                let state = listed.map_or(SaveState::Pending, |it| it.state);
+                let state = match listed {
+                    Some(listed) => listed.state,
+                    None if self.is_of_broken_batch(journal, put.save)? => SaveState::Orphaned,
+                    None => SaveState::Pending,
+                };
                 // It replaces the earlier values of its log. Beside others, only the clocks are left to go by.
                 for held in std::mem::take(versions) {
                     let is_gone =

@@ -213,6 +213,7 @@ impl Owner<'_> {
         while let Some(Segment { run, index }) = self.next_run(&start, &mut from)? {
             let mut named = descent.below(run.log, run.first);
             named.retain(|log, _| same_side.contains(log));
+            let mut is_broken = None;
             for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
                 let Some((envelope, _)) = Envelope::split(body.bytes()).filter(|it| !it.0.chunk)
                 else {
@@ -227,7 +228,12 @@ impl Owner<'_> {
                     Mutation::checked(&plain).filter(|it| !it.context.starts_with(RESERVED));
                 let Some(write) = write else { continue };
                 let save = Head { log: run.log, seq, fact };
-                if !self.has_all_chunks(journal, catalog, (save, &write))? {
+                if write.is_bound() && is_broken.is_none() {
+                    is_broken = Some(self.is_run_broken(journal, catalog, save)?);
+                }
+                if !self.has_all_chunks(journal, catalog, (save, &write))?
+                    || (write.is_bound() && is_broken == Some(true))
+                {
                     catalog.retry = Some(catalog.progress(journal));
                     continue;
                 }

@@ -4,11 +4,11 @@
 //! log, and other values' chunks then have the same positions. So they are found by the runs' hashes.
 
 use super::catalog::Catalog;
-use crate::journal::Journal;
+use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::proposal::Span;
-use crate::{Head, Result};
+use crate::{Head, Lane, Result};
 
 /// The last fact of each run from a save back to its first chunk, or to a fact that is held.
 pub(super) type Trail = Vec<Head>;
@@ -23,6 +23,45 @@ impl Owner<'_> {
     ) -> Result<bool> {
         let Value::Chunks { spans, .. } = &write.value else { return Ok(true) };
         Ok(self.trail(journal, catalog, save, spans)?.is_some())
+    }
+
+    /// Whether the parked `save` is of a batch that lacks a chunk of one of its values. Its deletes then count
+    /// for nothing, since one may be the old name of that value. Its other puts are only ever orphans.
+    pub(in crate::node::owner) fn is_of_broken_batch(
+        &mut self,
+        journal: &Journal,
+        save: Head,
+    ) -> Result<bool> {
+        match self.catalog(journal)? {
+            Some(catalog) => self.is_run_broken(journal, &catalog, save),
+            None => Ok(false),
+        }
+    }
+
+    /// The same while the `catalog` may still be in the making.
+    pub(super) fn is_run_broken(
+        &mut self,
+        journal: &Journal,
+        catalog: &Catalog,
+        save: Head,
+    ) -> Result<bool> {
+        if save.log.lane != Lane::Bulk {
+            return Ok(false);
+        }
+        let Some(Segment { run, index }) = self.parked_run(catalog, &save)? else {
+            return Ok(false);
+        };
+        for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
+            let plain = self.open_body(journal, run.log, seq, body)?.unwrap_or_default();
+            // A batch has its run to itself.
+            let Some(write) = Mutation::checked(&plain).filter(Mutation::is_of_batch) else {
+                break;
+            };
+            if !self.has_all_chunks(journal, catalog, (Head { seq, fact, ..save }, &write))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The chunk at `seq` of the parked `save`, whose chunks are in `spans`.

@@ -189,6 +189,9 @@ impl Owner<'_> {
         let Some(catalog) = self.own_catalog(journal)? else { return Ok(None) };
         let plain = self.parked_plaintext(journal, save)?.unwrap_or_default();
         match Mutation::checked(&plain) {
+            Some(write) if write.is_bound() && self.is_run_broken(journal, &catalog, *save)? => {
+                Ok(None)
+            }
             Some(write) if self.has_all_chunks(journal, &catalog, (*save, &write))? => {
                 let state = self.parked_state(journal, save.log)?;
                 Ok(state
