@@ -341,7 +341,8 @@ BUGS: dict[str, list[Edit]] = {
         )
     ],
     "changes-misses-a-removal": [
-        Edit("node/owner/values/changes.rs", "token.removal != removal || live > ends[1]", "false")
+        Edit("node/owner/values/changes.rs", "token.removal != removal ||", ""),
+        Edit("node/owner/values/changes.rs", "[indexed, &live,", "[indexed, indexed,"),
     ],
     "changes-misses-parked-orphans": [
         Edit("node/owner/values/changes.rs", "self.digest_of_parked(journal)?", "0")

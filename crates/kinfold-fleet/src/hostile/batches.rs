@@ -142,7 +142,8 @@ fn follow(
     pages: usize,
 ) -> kinfold_core::Result<Found> {
     let mut found = Found { items: Items::read(node)?, has_read_all: false, difference: None };
-    for _ in 0..pages {
+    for page in 1..=pages {
+        assert!(page < 10_000, "the pages of `changes` never end");
         let (keys, more) = mirror.follow(node, count)?;
         found.has_read_all |= keys.is_none();
         if !more {
