@@ -347,9 +347,6 @@ BUGS: dict[str, list[Edit]] = {
     "changes-misses-parked-orphans": [
         Edit("node/owner/values/changes.rs", "self.digest_of_parked(journal)?", "0")
     ],
-    "changes-misses-a-compaction": [
-        Edit("node/owner/values/changes.rs", "if is_dropped {", "if false {")
-    ],
     "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
     "second-copy-ignored": [
         Edit("node/env/second_copy.rs", "if !has_first && let", "if has_first && let")
@@ -494,6 +491,10 @@ TESTED: dict[str, tuple[str, Edit]] = {
     "half-a-batch-is-parked": (
         "keeping_the_orphans_of_a_rename_that_lacks_a_chunk_leaves_the_old_name",
         Edit("node/owner/values/parked/chunks.rs", "save.log.lane != Lane::Bulk", "true"),
+    ),
+    "dropped-fact-is-passed-over": (
+        "a_fact_that_a_compaction_has_dropped_has_the_app_read_everything",
+        Edit("node/owner/values/changes.rs", "if is_dropped {", "if false {"),
     ),
     "photos-fill-the-quota": (
         "a_note_fits_once_photos_have_filled_the_quota",

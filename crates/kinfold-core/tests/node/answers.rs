@@ -38,8 +38,8 @@ fn a_pending_delete_is_listed_whether_or_not_its_value_is_known_to_be_acknowledg
     let expected =
         Vec::from([("note-new", 0), ("note5", 0), ("note7", 1)].map(|(a, b)| (a.into(), b)));
     assert_eq!(pending(&mut world, 2), (expected.clone(), 2), "it looks only at what is pending");
-    // So many are pending that it walks the index.
-    for _ in 0..30 {
+    // Half of all facts are pending, so it walks the index.
+    for _ in 0..100 {
         world.put(OWNER, "note7", b"newer");
     }
     assert_eq!(pending(&mut world, 2), (expected, 51));

@@ -77,7 +77,7 @@ fn a_removal_lists_the_keys_whose_writes_it_orphans() {
 }
 
 #[test]
-fn a_delete_that_a_compaction_has_dropped_has_the_app_read_everything() {
+fn a_fact_that_a_compaction_has_dropped_has_the_app_read_everything() {
     let (mut world, mut mirror) = mirrored();
     world.call(SECOND, |node| node.delete(&"old".into())).unwrap();
     world.put(SECOND, "note", b"first");

@@ -48,7 +48,7 @@ impl Owner<'_> {
     }
 
     /// Moves `seen` toward `now` until it has passed the writes of `count` keys, and returns those. There
-    /// is no answer if a compaction has dropped a fact on the way, since that may have been a delete.
+    /// is no answer if a compaction has dropped a fact on the way, since its key has gone with it.
     fn advance(
         &mut self,
         journal: &Journal,
