@@ -4,9 +4,7 @@
 
 mod astray;
 mod bindings;
-#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_2;
-#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_3;
 #[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_4;

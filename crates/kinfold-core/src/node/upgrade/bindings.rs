@@ -1,14 +1,13 @@
 //! Reading the vault of an earlier release, and its store's copy of the last change.
+//!
+//! Each format converts to the next, so a new field changes only the last conversion.
 
 use super::{contents_2, contents_3, contents_4};
-use crate::node::env::binding::eras::Reached;
+use crate::Result;
+use crate::ids::decode;
 use crate::node::env::binding::{Binding, Bound, OpenVault, Parts, Unbound, VAULT_VERSION};
-use crate::node::env::record::{Consenting, Own, Record};
+use crate::node::env::record::Consenting;
 use crate::rows::{RowKey, Rows, Table};
-use crate::{JournalId, Result};
-
-/// Earlier releases did not note what a change signed. It is taken to be this many statements.
-const OLD_CHANGE_STATEMENTS: u64 = 8;
 
 impl OpenVault {
     /// Whether the store's last change is from before 0.7.0, and so may not show whose it is.
@@ -30,11 +29,11 @@ impl OpenVault {
 impl Unbound {
     /// Reads what follows the version, in a vault of an earlier release.
     pub fn read_earlier(version: u32, bytes: &[u8]) -> Option<(Self, Bound)> {
-        match version {
-            1 | 2 => contents_2::read(version, bytes),
-            3 => contents_3::read(bytes),
-            _ => contents_4::read(bytes),
-        }
+        Some(contents_4::convert(match version {
+            1 | 2 => contents_2::read(version, bytes)?.into(),
+            3 => decode::<contents_3::Contents>(bytes)?.into(),
+            _ => decode(bytes)?,
+        }))
     }
 }
 
@@ -48,30 +47,20 @@ impl Consenting {
 impl Binding {
     /// The last change of 0.5.0. It counts until this release has made one.
     pub fn read_2(rows: &mut Rows) -> Result<Option<Self>> {
-        Ok(rows.get::<contents_2::Binding>(&RowKey::new(0, Table::Binding))?.map(Self::from))
+        let old = rows.get(&RowKey::new(0, Table::Binding))?;
+        Ok(old.map(|contents_2::Binding { before, after, parts }| {
+            let parts = contents_4::Parts::from(contents_3::Parts::from(parts));
+            Self { before, after, parts: Some(parts.into()) }
+        }))
     }
 }
 
 impl Parts {
     pub fn read_earlier(version: u32, bytes: &[u8]) -> Option<Self> {
-        match version {
-            4 => contents_4::read_parts(bytes),
-            _ => contents_3::read_parts(bytes),
-        }
-    }
-
-    pub(super) fn of_earlier_release(
-        records: Vec<(JournalId, impl Into<Record>)>,
-        own: impl Into<Own>,
-    ) -> Self {
-        let records: Vec<(_, Record)> =
-            records.into_iter().map(|(id, record)| (id, record.into())).collect();
-        // A closing before the last one is of an epoch that has a commit, which must not be lost.
-        let before = |it: &Record| {
-            let closed = it.guardian.closing.as_ref().map_or(0, |closing| closing.version);
-            it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
+        let parts: contents_4::Parts = match version {
+            4 => decode(bytes)?,
+            _ => decode::<contents_3::Parts>(bytes)?.into(),
         };
-        let versions = records.iter().map(|(_, record)| before(record)).collect();
-        Self::whole(records, own.into(), versions, Reached::default())
+        Some(parts.into())
     }
 }

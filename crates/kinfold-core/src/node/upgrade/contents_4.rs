@@ -11,7 +11,6 @@ use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::clock::Clock;
 use crate::crypto::{DataKey, SigningSecret};
-use crate::ids::decode;
 use crate::node::env::binding::eras::Reached;
 use crate::node::env::binding::landmarks::{self, RescuedLog};
 use crate::node::env::binding::{self, Asking, Moving, OldRepair, Search, Stamp};
@@ -26,138 +25,134 @@ use crate::{
     PeerKey, Request, Role, SeatKey,
 };
 
-/// Reads what follows the version.
-pub(in crate::node) fn read(bytes: &[u8]) -> Option<(binding::Unbound, binding::Bound)> {
-    let (unbound, Bound { stamp, records, own, grounds }): (Unbound, Bound) = decode(bytes)?;
-    Some((
+pub(super) type Contents = (Unbound, Bound);
+
+pub(super) fn convert((unbound, bound): Contents) -> (binding::Unbound, binding::Bound) {
+    let Bound { stamp, records, own, grounds } = bound;
+    (
         unbound.into(),
-        binding::Bound { stamp, records: convert(records), own: own.into(), grounds },
-    ))
+        binding::Bound { stamp, records: convert_each(records), own: own.into(), grounds },
+    )
 }
 
-/// Reads the encrypted part of the store's copy of the last change to the vault.
-pub(in crate::node) fn read_parts(bytes: &[u8]) -> Option<binding::Parts> {
-    let Parts { records, own, versions, reached } = decode(bytes)?;
-    Some(binding::Parts::whole(convert(records), own.into(), versions, reached))
-}
-
-fn convert<Old: Into<New>, New, All: FromIterator<(JournalId, New)>>(
+pub(super) fn convert_each<Old: Into<New>, New, All: FromIterator<(JournalId, New)>>(
     old: impl IntoIterator<Item = (JournalId, Old)>,
 ) -> All {
     old.into_iter().map(|(id, it)| (id, it.into())).collect()
 }
 
 #[derive(Deserialize)]
-struct Unbound {
-    phone: SigningSecret,
-    local: DataKey,
-    seats: BTreeMap<SeatKey, SigningSecret>,
-    seal_keys: BTreeMap<JournalId, Vec<Given>>,
-    repair: OldRepair,
-    search: Search,
-    clock: Option<Clock>,
-    moving: Moving,
-    withdrawn: Vec<Asking>,
-    landmarks: BTreeMap<JournalId, Landmarks>,
+pub(super) struct Unbound {
+    pub phone: SigningSecret,
+    pub local: DataKey,
+    pub seats: BTreeMap<SeatKey, SigningSecret>,
+    pub seal_keys: BTreeMap<JournalId, Vec<Given>>,
+    pub repair: OldRepair,
+    pub search: Search,
+    pub clock: Option<Clock>,
+    pub moving: Moving,
+    pub withdrawn: Vec<Asking>,
+    pub landmarks: BTreeMap<JournalId, Landmarks>,
 }
 
 #[derive(Deserialize)]
-struct Bound {
-    stamp: Stamp,
-    records: BTreeMap<JournalId, Record>,
-    own: Own,
-    grounds: BTreeMap<JournalId, Grounds>,
+pub(super) struct Bound {
+    pub stamp: Stamp,
+    pub records: BTreeMap<JournalId, Record>,
+    pub own: Own,
+    pub grounds: BTreeMap<JournalId, Grounds>,
+}
+
+/// The encrypted part of the store's copy of the last change to the vault.
+#[derive(Deserialize)]
+pub(super) struct Parts {
+    pub records: Vec<(JournalId, Record)>,
+    pub own: Own,
+    pub versions: Vec<u64>,
+    pub reached: Reached,
 }
 
 #[derive(Deserialize)]
-struct Parts {
-    records: Vec<(JournalId, Record)>,
-    own: Own,
-    versions: Vec<u64>,
-    reached: Reached,
-}
-
-#[derive(Deserialize)]
-struct Landmarks {
+pub(super) struct Landmarks {
     closings: [[u8; 4]; 16],
     _rescued_below: (u32, u32),
     rescued_logs: BTreeMap<LogId, RescuedLog>,
 }
 
 #[derive(Deserialize)]
-struct Record {
-    role: Role,
-    owner: String,
-    identity: Option<IdentityId>,
-    contacts: Vec<Contact>,
-    mailboxes: Vec<Contact>,
-    reached: Vec<Contact>,
-    fallbacks: Vec<PeerKey>,
-    delisted: Vec<PeerKey>,
-    also_shared: Vec<PeerKey>,
-    card_key: Option<CardKey>,
-    cards: u64,
-    seats: Vec<SeatKey>,
-    unseated: Option<SeatKey>,
-    invited: Option<(Role, u64)>,
-    lost: Vec<SeatKey>,
-    recall: Recall,
-    founding: Option<SeatKey>,
-    genesis: Option<Box<Beginning>>,
-    retired: bool,
-    told_of_end_s: Option<u64>,
-    noted: Option<u64>,
-    renamed: (u64, u64),
-    first_owner: Option<String>,
-    version: u64,
-    skips: Vec<u64>,
-    chain: u64,
-    shown: Vec<Head>,
-    behind: bool,
-    revoked: Vec<Statement>,
-    guardian: GuardianRecord,
-    device: DeviceRecord,
+pub(super) struct Record {
+    pub role: Role,
+    pub owner: String,
+    pub identity: Option<IdentityId>,
+    pub contacts: Vec<Contact>,
+    pub mailboxes: Vec<Contact>,
+    pub reached: Vec<Contact>,
+    pub fallbacks: Vec<PeerKey>,
+    pub delisted: Vec<PeerKey>,
+    pub also_shared: Vec<PeerKey>,
+    pub card_key: Option<CardKey>,
+    pub cards: u64,
+    pub seats: Vec<SeatKey>,
+    pub unseated: Option<SeatKey>,
+    pub invited: Option<(Role, u64)>,
+    pub lost: Vec<SeatKey>,
+    pub recall: Recall,
+    pub founding: Option<SeatKey>,
+    pub genesis: Option<Box<Beginning>>,
+    pub retired: bool,
+    pub told_of_end_s: Option<u64>,
+    pub noted: Option<u64>,
+    pub renamed: (u64, u64),
+    pub first_owner: Option<String>,
+    pub version: u64,
+    pub skips: Vec<u64>,
+    pub chain: u64,
+    pub shown: Vec<Head>,
+    pub behind: bool,
+    pub revoked: Vec<Statement>,
+    pub guardian: GuardianRecord,
+    pub device: DeviceRecord,
 }
 
 #[derive(Deserialize)]
-struct GuardianRecord {
-    held: Vec<Head>,
-    vote: Option<Statement>,
-    closing: Option<Statement>,
-    next_closing: u64,
-    requests: Vec<(Request, Answer)>,
-    answers: Vec<(Hash, bool)>,
-    stance: Option<Hash>,
-    taken_over: u64,
-    resigned_until_s: Option<u64>,
-    free_at_s: Option<u64>,
-    late_closings: Vec<Statement>,
-    earlier: EarlierSeats,
-    unheard_until_s: Option<u64>,
+pub(super) struct GuardianRecord {
+    pub held: Vec<Head>,
+    pub vote: Option<Statement>,
+    pub closing: Option<Statement>,
+    pub next_closing: u64,
+    pub requests: Vec<(Request, Answer)>,
+    pub answers: Vec<(Hash, bool)>,
+    pub stance: Option<Hash>,
+    pub taken_over: u64,
+    pub resigned_until_s: Option<u64>,
+    pub free_at_s: Option<u64>,
+    pub late_closings: Vec<Statement>,
+    pub earlier: EarlierSeats,
+    pub unheard_until_s: Option<u64>,
 }
 
 #[derive(Deserialize)]
-struct DeviceRecord {
-    ready: bool,
-    needs_base: bool,
-    stream: u32,
-    written: Vec<Head>,
-    orphaned: Vec<Head>,
-    has_old_discards: bool,
-    unsure: bool,
-    awaits_large: bool,
-    objections: Vec<Hash>,
-    challenged: Moment,
-    setting: Option<Setting>,
-    wants_challenge: bool,
-    challenges: Vec<u32>,
-    proved: Vec<(SeatKey, Moment)>,
-    revoking: Revoking,
-    _has_invited_device: bool,
+pub(super) struct DeviceRecord {
+    pub ready: bool,
+    pub needs_base: bool,
+    pub stream: u32,
+    pub written: Vec<Head>,
+    pub orphaned: Vec<Head>,
+    pub has_old_discards: bool,
+    pub unsure: bool,
+    pub awaits_large: bool,
+    pub objections: Vec<Hash>,
+    pub challenged: Moment,
+    pub setting: Option<Setting>,
+    pub wants_challenge: bool,
+    pub challenges: Vec<u32>,
+    pub proved: Vec<(SeatKey, Moment)>,
+    pub revoking: Revoking,
+    pub _has_invited_device: bool,
 }
 
 #[derive(Deserialize)]
-struct Setting {
+pub(super) struct Setting {
     dealt: u64,
     boot: Boot,
     first_s: u64,
@@ -166,13 +161,19 @@ struct Setting {
 }
 
 #[derive(Deserialize)]
-struct Own {
-    journal: Option<JournalId>,
-    open: Vec<OpenOperation>,
-    finished: Vec<(OperationId, OperationState)>,
-    operations: u64,
-    recovery: Option<OperationId>,
-    stalled: [Option<(u64, u64)>; 2],
+pub(super) struct Own {
+    pub journal: Option<JournalId>,
+    pub open: Vec<OpenOperation>,
+    pub finished: Vec<(OperationId, OperationState)>,
+    pub operations: u64,
+    pub recovery: Option<OperationId>,
+    pub stalled: [Option<(u64, u64)>; 2],
+}
+
+impl From<Parts> for binding::Parts {
+    fn from(Parts { records, own, versions, reached }: Parts) -> Self {
+        Self::whole(convert_each(records), own.into(), versions, reached)
+    }
 }
 
 impl From<Unbound> for binding::Unbound {
@@ -185,7 +186,7 @@ impl From<Unbound> for binding::Unbound {
             clock: old.clock,
             moving: old.moving,
             withdrawn: old.withdrawn,
-            landmarks: convert(old.landmarks),
+            landmarks: convert_each(old.landmarks),
             ..Self::of(old.phone, old.local)
         }
     }
