@@ -10,7 +10,9 @@ use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
 use crate::rows::{Rows, Table};
 use crate::statement::{Body, Kind, Section};
-use crate::{FormerJournal, Hash, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status};
+use crate::{
+    Busy, Error, FormerJournal, Hash, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status,
+};
 
 /// The last audit. It is stored, since each reads every key.
 #[derive(Serialize, Deserialize)]
@@ -29,7 +31,7 @@ struct Basis {
 }
 
 /// When the stored audit will do.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Reuse {
     /// For a step that erases the originals.
     Never,
@@ -91,8 +93,11 @@ impl Node {
                 {
                     return Ok(last.audit);
                 }
-                let copied = node.owner().copied_from(own, id, Scope::Latest)?;
-                let audit = node.owner().audit(former, own, copied.unwrap_or_default())?;
+                if reuse == Reuse::IfMarksAreSame && !node.owner().step_look(former, own)? {
+                    return Err(Error::Busy(Busy::CatchingUp));
+                }
+                let copied = node.owner().copied_from(own, id, Scope::Latest)?.unwrap_or_default();
+                let audit = node.owner().audit(former, own, copied, reuse == Reuse::Never)?;
                 let audited = Audited { audit, basis: node.basis_of_audit(former, own)? };
                 let store = |rows: &mut Rows| rows.put(&row, &audited);
                 match node.env.is_disk_full() {
@@ -113,9 +118,7 @@ impl Node {
         let held = Vec::from_iter(former.branches().map(|(_, it)| it.tip));
         let others = own.branches().map(|(_, it)| it.tip).filter(|it| Some(it.log.seat) != seat);
         let stores = [root, &own.root].map(|it| (it.number, it.chain));
-        let live = self.owner().live(own)?;
-        let departed =
-            Vec::from_iter(live.places().filter(|it| !own.epoch.has_device(own.seat_at(*it))));
+        let departed = self.owner().live_and_departed(own)?;
         let more = (stores, held, &root.settled, &root.local.indexed, departed);
         let tag = "kinfold 2 audit";
         Ok(Basis {

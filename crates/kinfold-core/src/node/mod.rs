@@ -142,14 +142,12 @@ impl Node {
                 break;
             }
         }
-        if commit || self.net.is_wake_over(&self.env) {
-            self.bind_brought_view()?;
-        }
         self.net.write_frames(&mut self.env);
         let waits = self.env.rows.dirty < Dirty::Yes
             && !self.env.vault.is_changed()
             && !self.net.is_wake_over(&self.env);
         if commit || !waits {
+            self.bind_brought_view()?;
             self.commit()?;
         } else if self.env.rows.dirty > Dirty::No || self.cache.has_unsaved() {
             self.env.arm(Timer::Commit, HEARSAY_COMMIT_MS);

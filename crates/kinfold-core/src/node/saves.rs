@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Node;
 use super::owner::values::body::Value;
 use super::owner::values::upload::{Upload, cut_into_chunks};
-use super::owner::values::write::batch::Part;
+use super::owner::values::write::batch::{Chunks, Part};
 use super::owner::values::write::{Lost, check_length, check_own_key};
 use crate::limits::{BATCH_KEYS_MAX, CHUNK_BYTES};
 use crate::proposal::Span;
@@ -68,8 +68,8 @@ impl Node {
         let parts = Vec::from_iter(order.iter().map(|at| &changes[*at]).map(|edit| {
             let is_expected = expected.iter().any(|(key, _)| *key == edit.key());
             let lost = if is_expected { Lost::Keep } else { Lost::Dismiss };
-            let spool = edit.upload().and_then(|it| it.spool.as_ref());
-            Part { key: edit.key(), value: edit.value(), spool, lost }
+            let before = edit.upload().and_then(|it| it.spool.as_ref()).map(Chunks::Spooled);
+            Part { key: edit.key(), value: edit.value(), before, lost }
         }));
         let saves = self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_shows_replaced(journal)?;

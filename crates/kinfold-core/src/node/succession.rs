@@ -434,7 +434,16 @@ impl Node {
                     return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                node.owner().begin_pass(former, own, copied)
+                // Nobody has asked for this pass, so it must fit a wake.
+                let is_owed = demand == Demand::Mark;
+                if is_owed && !node.owner().step_look(former, own)? {
+                    return Err(Error::Busy(Busy::CatchingUp));
+                }
+                let mut pass = node.owner().begin_pass(former, own, copied)?;
+                if is_owed {
+                    node.owner().narrow(former, own, &mut pass)?;
+                }
+                Ok(pass)
             })
         })?;
         let own = self.env.own()?;

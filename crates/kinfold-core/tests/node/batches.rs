@@ -169,6 +169,32 @@ fn an_edit_that_never_saw_the_rename_replaces_the_photo_for_good() {
 }
 
 #[test]
+fn a_phone_with_a_new_seat_saves_its_batch_again_as_one() {
+    let (mut world, photo) = (World::new(1), bytes(1, 300_000));
+    world.put(OWNER, "old", &photo);
+    world.run();
+    world.set_online(SECOND, false);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run_for(60_000);
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    let changes = [KeyEdit::Delete("old".into()), put("new", &photo), put("caption", b"text")];
+    world.call(SECOND, |node| node.apply(&changes, &[])).unwrap();
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run_for(60_000);
+    set_guardians_metered(&mut world, true);
+    world.set_online(SECOND, true);
+    world.run_for(60_000);
+    let caption = world.call(SECOND, |node| node.get(&"caption".into(), Scope::Latest)).unwrap();
+    assert_eq!(caption[0].state, SaveState::Pending);
+    assert_eq!(names(&mut world, SECOND, Scope::Settled), ["old"]);
+    set_guardians_metered(&mut world, false);
+    world.run_for(60_000);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["new"]);
+    assert!(world.settled(OWNER, "new") == [photo]);
+    assert_eq!(world.settled(OWNER, "caption"), [b"text"]);
+}
+
+#[test]
 fn the_largest_batch_is_one_run_with_several_large_values() {
     let mut world = World::new(1);
     let value = |n: usize| bytes(n as _, if n.is_multiple_of(100) { 200_000 } else { 200 });

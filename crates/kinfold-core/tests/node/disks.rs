@@ -121,6 +121,38 @@ fn a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought() {
     assert_eq!(world.get(OWNER, "note", Scope::Settled).expect("the read fails"), [b"hello"]);
 }
 
+/// The owner's phone has heard that a note is acknowledged, in a wake that goes on. Then its disk fills.
+fn with_a_disk_that_fills_amid_a_wake(has_saved_since: bool) -> World {
+    let mut world = World::new(1);
+    world.run_for(60_000);
+    world.hold_frames(GUARDIANS[0]);
+    world.only(&[]);
+    world.only(&ROSTER);
+    world.put(SECOND, "note", b"hello");
+    world.run_for(1_000);
+    if has_saved_since {
+        world.hold_frames(OWNER);
+        world.put(OWNER, "other", b"");
+    }
+    world.peers[OWNER].disk.set_full(true);
+    world.peers[OWNER].backs_off = true;
+    world
+}
+
+#[test]
+fn a_disk_that_fills_amid_a_wake_shows_all_that_it_has_stored() {
+    let mut world = with_a_disk_that_fills_amid_a_wake(true);
+    assert_eq!(world.get(OWNER, "note", Scope::Settled).expect("the read fails"), [b"hello"]);
+}
+
+#[test]
+#[should_panic(expected = "the read fails")]
+fn known_issue_a_disk_that_fills_before_a_wake_has_stored_its_news_fails_no_read() {
+    with_a_disk_that_fills_amid_a_wake(false)
+        .get(OWNER, "note", Scope::Settled)
+        .expect("the read fails");
+}
+
 #[test]
 fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
     for (relays, victim) in [(0, OWNER), (0, 2), (2, OWNER), (2, 2), (2, PHONES)] {

@@ -5,6 +5,7 @@ mod batches;
 mod firm;
 mod histories;
 mod lists;
+mod looks;
 mod marks;
 mod orders;
 mod placing;

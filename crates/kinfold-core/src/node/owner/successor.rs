@@ -11,6 +11,7 @@ mod grounds;
 mod judging;
 pub(in crate::node::owner) mod kept;
 mod leftovers;
+mod look;
 mod marks;
 mod notes;
 pub(in crate::node) mod origin;
@@ -35,7 +36,7 @@ use self::planning::Plan;
 use self::replaced::Lists;
 use super::values::index::RESERVED;
 use super::values::wards;
-use super::values::writes::Keys;
+use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
 use crate::journal::{Cut, Journal};
 use crate::node::Env;
@@ -46,7 +47,7 @@ use crate::{Entry, Error, Head, Key, Lane, LogId, Result, SaveState, Scope, Vers
 
 /// Where a successor keeps its founder's claim.
 pub(in crate::node) const CLAIMS: &str = "kinfold:succeeds";
-/// How many keys are listed at a time.
+/// How many keys are listed at a time. A wake's step plans as many, in about a twentieth of a second.
 const PAGE_KEYS: usize = 4096;
 /// A step takes no further key once it has written this much. The store holds it in memory.
 const STEP_BYTES: u64 = 4 << 20;
@@ -79,6 +80,8 @@ pub(in crate::node) struct Pass {
     parted: BTreeSet<Key>,
     /// The writes that are not firm. They may be a thief's, and so get room last. Each has its plan's `knows_all`.
     orphans: VecDeque<(Key, Source, bool)>,
+    /// The keys that it plans, if a [`look`] has spared it the others.
+    only: Option<BTreeSet<Key>>,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -155,6 +158,7 @@ impl Owner<'_> {
             undeleted: Vec::new(),
             parted: BTreeSet::new(),
             orphans: VecDeque::new(),
+            only: None,
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -273,7 +277,14 @@ impl Copying<'_, '_> {
         {
             let listed = self.pass.listed.take();
             let after = listed.as_ref();
+            let only =
+                self.pass.only.as_ref().map(|keys| {
+                    Vec::from_iter(keys.iter().filter(|it| Some(*it) > after).cloned())
+                });
             let page = self.read(|owner, former| {
+                if let (Some(keys), Stage::Deletes | Stage::Values) = (only, stage) {
+                    return entries_of(owner, former, keys, *stage == Stage::Values);
+                }
                 let context = match stage {
                     Stage::Deletes => {
                         return keys_with_deletes(former, &mut owner.env.rows, after);
@@ -336,15 +347,46 @@ fn keys_with_deletes(
     rows: &mut Rows,
     after: Option<&Key>,
 ) -> Result<Vec<Entry>> {
+    let page = page_of_keys(journal, rows, after, |it| it.iter().any(|it| it.bytes.is_none()))?;
+    Ok(page.into_iter().map(|(key, _)| Entry { key, versions: Vec::new(), more: false }).collect())
+}
+
+/// A page of the keys that come `after` one, with their last write in each branch if that `is_wanted`.
+fn page_of_keys(
+    journal: &Journal,
+    rows: &mut Rows,
+    after: Option<&Key>,
+    is_wanted: impl Fn(&[Write]) -> bool,
+) -> Result<Vec<(Key, Vec<Write>)>> {
     let (context, name) = after.map_or(("", ""), |it| (&it.context, &it.name));
     let (mut keys, mut page) = (Keys::at(journal, context, name), Vec::new());
     while page.len() < PAGE_KEYS
         && let Some(key) = keys.key(rows)?
     {
-        if Some(&key) != after && keys.newest(rows)?.iter().any(|it| it.bytes.is_none()) {
-            page.push(Entry { key, versions: Vec::new(), more: false });
+        if Some(&key) != after
+            && let newest = keys.newest(rows)?
+            && is_wanted(&newest)
+        {
+            page.push((key, newest));
         }
         keys.skip();
     }
     Ok(page)
+}
+
+/// Those of `keys` that have values, or else those that have none.
+fn entries_of(
+    owner: &mut Owner<'_>,
+    journal: &Journal,
+    keys: Vec<Key>,
+    have_values: bool,
+) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for key in keys {
+        let versions = latest(owner, journal, &key)?;
+        if versions.is_empty() != have_values {
+            entries.push(Entry { key, versions, more: false });
+        }
+    }
+    Ok(entries)
 }

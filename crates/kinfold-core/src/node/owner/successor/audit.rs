@@ -19,14 +19,19 @@ pub(in crate::node) struct Audit {
 }
 
 impl Owner<'_> {
+    /// Unless it is `afresh`, it relies on a whole [look](super::look).
     pub(in crate::node) fn audit(
         &mut self,
         former: &mut Journal,
         successor: &mut Journal,
         copied: Copied,
+        afresh: bool,
     ) -> Result<Audit> {
         self.open_former(former)?;
         let mut pass = self.begin_pass(former, successor, Some(copied))?;
+        if !afresh {
+            self.narrow(former, successor, &mut pass)?;
+        }
         self.copying(former, successor, &mut pass, |copying| copying.audit())
     }
 }

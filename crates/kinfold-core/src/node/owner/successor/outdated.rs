@@ -28,7 +28,7 @@ pub(super) struct Copy {
 
 impl Owner<'_> {
     /// Ends the outdated copies among the facts of `successor` that are new since the last call, or
-    /// among all if a list is new.
+    /// among all if a list is new. It takes one page of them in each flush.
     pub(in crate::node) fn end_outdated_copies(
         &mut self,
         mut former: Option<&mut Journal>,
@@ -40,15 +40,16 @@ impl Owner<'_> {
         }
         let (table, saves) = (successor.key(Table::CopiesChecked), lists.iter().map(|it| it.save));
         let row = table.clone().number(Hash::of("kinfold 1 lists", &Vec::from_iter(saves)).short());
-        loop {
+        while !self.env.upkeep.unfinished.contains(&successor.id) {
             let checked = self.env.rows.get::<Cut>(&row)?.unwrap_or_default();
             let (copies, read) =
                 self.copies_between(successor, &checked, &successor.root.local.indexed)?;
             let copies = copies.into_iter().filter_map(|it| Some((it.key, it.origin.original?)));
             let copies = Vec::from_iter(copies);
             if checked.covers(&read) {
-                return Ok(());
+                break;
             }
+            let has_more = !read.covers(&successor.root.local.indexed);
             if !copies.is_empty() {
                 self.check_shows_replaced(successor)?;
                 self.end_listed(successor, &copies, &lists)?;
@@ -66,7 +67,9 @@ impl Owner<'_> {
             }
             rows.put(&row, &read)?;
             rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
+            self.env.upkeep.unfinished.extend(has_more.then_some(successor.id));
         }
+        Ok(())
     }
 
     fn end_listed(

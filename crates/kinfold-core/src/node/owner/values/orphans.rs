@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 
 use super::body::{Mutation, Value};
 use super::read::gone;
+use super::write::batch::{Chunks, Part};
 use super::write::{Budget, Lost};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
@@ -100,9 +101,8 @@ impl Owner<'_> {
             });
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
             self.state.budget = Budget::Allotment;
-            let mut left_put = 0;
             let saved = seqs.try_for_each(|seq| {
-                self.save_again(journal, Place { seq, ..last }, &followed, &mut left_put)?;
+                self.save_again(journal, Place { seq, ..last }, &followed)?;
                 // Or all the copies would wait in memory as news.
                 self.env.shed_news(journal)
             });
@@ -148,32 +148,67 @@ impl Owner<'_> {
         Ok(cut)
     }
 
-    /// Repeats the put or delete at `place`, if that is one and is its key's last word.
-    /// `left_put` is the position of the last put in that log which was not repeated.
-    fn save_again(
-        &mut self,
-        journal: &mut Journal,
-        place: Place,
-        followed: &Cut,
-        left_put: &mut u64,
-    ) -> Result<()> {
+    /// Repeats the put or delete at `place`, if that is one and is its key's last word. A batch waits for its last fact.
+    fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         // What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
         let saved = Mutation::decode(&plain).filter(|it| !it.is_of_pass());
         let Some(saved) = saved else { return Ok(()) };
         let key = Key::new(saved.context, saved.name);
-        if !self.is_last_word(journal, &key, place, followed)? {
-            if saved.value.bytes().is_some() {
-                *left_put = place.seq;
+        if saved.is_of_batch() {
+            let run = journal.segment_index(&mut self.env.rows, place)?;
+            if place.seq + 1 == run.first + run.ids.len() as u64 {
+                let first = run.first.max(journal.root.settled.get(place.branch) + 1);
+                self.save_batch_again(journal, first, place, followed)?;
             }
-            return Ok(());
+        } else if self.is_last_word(journal, &key, place, followed)? {
+            self.write_again(journal, &key, place, Lost::Dismiss)?;
         }
-        let save = journal.head_at(&mut self.env.rows, place)?;
-        if !saved.is_bound() {
-            self.repeat_save(journal, &key, &save, Lost::Dismiss)?;
-        } else if *left_put < journal.segment_index(&mut self.env.rows, place)?.first {
-            // All puts of its batch have just been saved again, in that lane or before it.
-            self.delete_behind(journal, &key, save.log.lane)?;
+        Ok(())
+    }
+
+    /// Repeats as one batch the last words among the writes from position `first` to `last`. If a put is
+    /// not among those, the deletes stay orphans: one may be of that value's old name.
+    fn save_batch_again(
+        &mut self,
+        journal: &mut Journal,
+        first: u64,
+        last: Place,
+        followed: &Cut,
+    ) -> Result<()> {
+        let (mut saves, mut has_left_put) = (Vec::new(), false);
+        for place in (first..=last.seq).map(|seq| Place { seq, ..last }) {
+            let plain = self.plaintext(journal, place)?.unwrap_or_default();
+            let Some(saved) = Mutation::decode(&plain) else { continue };
+            let (key, is_put) =
+                (Key::new(saved.context, saved.name), saved.value.bytes().is_some());
+            if !self.is_last_word(journal, &key, place, followed)? {
+                has_left_put |= is_put;
+            } else if is_put || !has_left_put {
+                saves.push((key, journal.head_at(&mut self.env.rows, place)?, plain));
+            }
+        }
+        let mut parts = Vec::new();
+        for (key, save, plain) in &saves {
+            let (value, before) = match Mutation::decode(plain).ok_or_else(gone)?.value {
+                Value::Deleted => (None, None),
+                Value::Whole(whole) => (Some(whole), None),
+                Value::Chunks { bytes, .. } => {
+                    (Some(&[][..]), Some(Chunks::Saved { save: *save, bytes }))
+                }
+            };
+            parts.push(Part { key, value, before, lost: Lost::Dismiss });
+        }
+        match self.write_batch(journal, &parts) {
+            // Their lists have grown past what one run holds. A delete then follows the puts in their lane.
+            Err(Error::Refused(_) | Error::Invalid(_)) => {}
+            written => return written.map(drop),
+        }
+        for (part, (key, save, _)) in parts.iter().zip(&saves) {
+            match part.value {
+                Some(_) => self.repeat_save(journal, key, save, Lost::Dismiss)?,
+                None => self.delete_behind(journal, key, save.log.lane)?,
+            };
         }
         Ok(())
     }

@@ -3,13 +3,14 @@
 //! A batch is one run. Only a run's last fact is signed, so no replica can hold a part of it.
 
 use super::fitting::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX};
-use super::{Lost, weight_bytes};
+use super::{Budget, Lost, weight_bytes};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
 use crate::node::Owner;
 use crate::node::env::stretches::{Spare, Stretch};
 use crate::node::owner::values::body::{Dismissed, Mutation, STRETCHES_MAX, Value};
 use crate::node::owner::values::index::distinct_puts;
+use crate::node::owner::values::read::gone;
 use crate::node::owner::values::spared::SPARED_MAX;
 use crate::node::owner::values::upload::Spool;
 use crate::node::owner::values::writes::Write;
@@ -26,16 +27,33 @@ pub(in crate::node) struct Part<'a> {
     pub key: &'a Key,
     /// `None` for a delete.
     pub value: Option<&'a [u8]>,
-    /// The chunks that come before `value`, if it was uploaded piece by piece.
-    pub spool: Option<&'a Spool>,
+    pub before: Option<Chunks<'a>>,
     pub lost: Lost,
+}
+
+/// The chunks that come before a part's `value`.
+#[derive(Clone, Copy)]
+pub(in crate::node) enum Chunks<'a> {
+    /// It was uploaded piece by piece.
+    Spooled(&'a Spool),
+    /// It repeats this large value.
+    Saved { save: Head, bytes: u64 },
+}
+
+impl Chunks<'_> {
+    fn bytes(self) -> u64 {
+        match self {
+            Self::Spooled(spool) => spool.chunks * CHUNK_BYTES as u64,
+            Self::Saved { bytes, .. } => bytes,
+        }
+    }
 }
 
 impl<'a> Part<'a> {
     /// The value's length, if it is large.
     fn large_bytes(&self) -> Option<u64> {
-        let spooled_bytes = self.spool.map_or(0, |it| it.chunks * CHUNK_BYTES as u64);
-        Some(spooled_bytes + self.value?.len() as u64).filter(|it| *it > CHUNK_BYTES as u64)
+        Some(self.before.map_or(0, Chunks::bytes) + self.value?.len() as u64)
+            .filter(|it| *it > CHUNK_BYTES as u64)
     }
 
     fn with_chunks(&self, spans: Vec<Span>) -> Value<'a> {
@@ -78,12 +96,15 @@ impl Owner<'_> {
     }
 
     fn write_chunks_of(&mut self, journal: &mut Journal, part: &Part) -> Result<Vec<Span>> {
-        let (mut spans, spooled) = (Vec::new(), part.spool.map_or(0, |it| it.chunks));
+        let mut spans = Vec::new();
         let rest = part.large_bytes().and(part.value).unwrap_or_default();
         let mut rest = rest.chunks(CHUNK_BYTES);
         for index in 0.. {
-            let chunk = match part.spool.filter(|_| index < spooled) {
-                Some(spool) => &self.spooled(spool, index)?[..],
+            let chunk = match part.before.filter(|it| index * (CHUNK_BYTES as u64) < it.bytes()) {
+                Some(Chunks::Spooled(spool)) => &self.spooled(spool, index)?[..],
+                Some(Chunks::Saved { save, .. }) => {
+                    &self.chunk(journal, &save, index)?.ok_or_else(gone)?[..]
+                }
                 None => match rest.next() {
                     Some(chunk) => chunk,
                     None => break,
@@ -161,7 +182,10 @@ impl Owner<'_> {
                 "a batch takes at most {RUN_BYTES_FULL} bytes besides its values of over {CHUNK_BYTES}, and this takes {run_bytes}"
             )));
         }
-        self.check_new_save_fits(journal, large_bytes + run_bytes, large_bytes)
+        match self.state.budget {
+            Budget::Allotment => self.check_value_fits(journal, large_bytes + run_bytes),
+            _ => self.check_new_save_fits(journal, large_bytes + run_bytes, large_bytes),
+        }
     }
 
     fn values_to_spare(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Head>> {
