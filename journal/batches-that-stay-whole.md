@@ -48,4 +48,9 @@ Batches that share a key are one group, so a value that was renamed twice moves 
 The founder's first pass makes no groups. It replaces nothing, and an app that keeps an index in each batch would tie all its data into one.
 Until its mark is acknowledged, the successor lacks large values whether or not they were renamed, and the former identity is kept.
 
+## A new seat
+
+A phone that was seated afresh saved its batch again key by key, so another device could show a caption without its photo. Seed 54100090 of `hostile --kind batches` found that.
+It now saves the batch's last words as one batch. Only if their lists have outgrown a run does it go key by key, with the deletes behind the puts.
+
 **Not built.** A copied batch has no marks and spares nothing, so a second successor, or a save in the first, treats its keys one by one. The former journal has the batch until the copies are acknowledged.

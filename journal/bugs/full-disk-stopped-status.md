@@ -20,4 +20,7 @@ Binding after each batch would have cost a write to the vault for each save of a
 
 **Cost.** One write to the vault in a wake that settles another device's saves. After a lost data folder, the device waits for those saves even if its app had never read them.
 
-**What is left.** A disk that fills up amid a wake, before that commit.
+**Amid a wake.** A commit for another reason, such as the device's own save, stored the new view unbound. All reads then failed for as long as the disk was full, also after a restart.
+Now each commit binds the view that it stores. That adds no commit, and the vault's log takes the place of the second copy of the store's.
+
+**What is left.** What a wake has brought waits up to 10 s for its commit. A read in that time must store it, and fails once if it cannot. The phone then opens again with the view that it had stored.

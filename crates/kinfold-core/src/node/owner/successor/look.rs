@@ -99,7 +99,7 @@ impl Owner<'_> {
         let mut keys = BTreeSet::new();
         for Place { branch, seq: last } in journal.root.local.indexed.places() {
             for seq in cut.get(branch).max(journal.root.branches[branch].start) + 1..=last {
-                keys.extend(self.key_at(journal, Place { branch, seq })?);
+                keys.extend(self.any_key_at(journal, Place { branch, seq })?);
             }
         }
         Ok(keys)
@@ -116,7 +116,8 @@ impl Copying<'_, '_> {
 
     fn look_further(&mut self, look: &mut Look) -> Result<()> {
         // If a compaction has dropped that write, it starts again.
-        let after = look.after.map(|at| self.read(|owner, it| owner.key_at(it, at))).transpose()?;
+        let after =
+            look.after.map(|at| self.read(|owner, it| owner.any_key_at(it, at))).transpose()?;
         let page =
             page_of_keys(self.former, &mut self.owner.env.rows, after.flatten().as_ref(), |_| {
                 true

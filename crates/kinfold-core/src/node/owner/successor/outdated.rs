@@ -11,7 +11,7 @@ use super::planning::Plan;
 use super::{Copying, PAGE_KEYS, latest};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::node::owner::values::body::{Envelope, Mutation};
+use crate::node::owner::values::body::Mutation;
 use crate::node::owner::values::index::RESERVED;
 use crate::rows::{Dirty, Table};
 use crate::{Hash, Key, Result, Scope, Version};
@@ -139,11 +139,7 @@ impl Owner<'_> {
     }
 
     pub(super) fn copy_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Copy>> {
-        let run = self.take_run_at(journal, place)?;
-        let body = &run.bodies[(place.seq - run.first.seq) as usize];
-        let is_write = Envelope::split(body.bytes()).is_some_and(|(envelope, _)| !envelope.chunk);
-        self.reader(journal).keep(run);
-        let plain = if is_write { self.plaintext(journal, place)? } else { None };
+        let plain = self.write_at(journal, place)?;
         let write = plain.as_deref().and_then(Mutation::decode);
         Ok(write.and_then(|it| {
             let origin = it.origin.filter(|it| it.names().next().is_some())?;

@@ -198,6 +198,30 @@ impl Owner<'_> {
         Ok(plain.flatten())
     }
 
+    /// The same, unless it is a chunk.
+    pub(in crate::node::owner) fn write_at(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Option<Vec<u8>>> {
+        let run = self.take_run_at(journal, place)?;
+        let body = &run.bodies[(place.seq - run.first.seq) as usize];
+        let is_write = Envelope::split(body.bytes()).is_some_and(|(it, _)| !it.chunk);
+        self.reader(journal).keep(run);
+        if is_write { self.plaintext(journal, place) } else { Ok(None) }
+    }
+
+    /// The key that the fact at `place` writes, if any. It may be one of the library's own.
+    pub(in crate::node::owner) fn any_key_at(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Option<Key>> {
+        let plain = self.write_at(journal, place)?.unwrap_or_default();
+        let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
+        Ok(key.filter(|it| check_key(&it.context, &it.name).is_ok()))
+    }
+
     /// The plaintext of the `body` at a position of `log`, if a key opens it.
     pub(super) fn open_body(
         &mut self,

@@ -38,11 +38,11 @@ impl Owner<'_> {
         for (key, puts) in self.parked_puts(journal, after, count)? {
             let versions = all.entry(key).or_default();
             for put in puts {
-                let listed = versions.iter().find(|it| it.save == put.save);
-                let state = match listed {
-                    Some(listed) => listed.state,
-                    None if self.is_of_broken_batch(journal, put.save)? => SaveState::Orphaned,
-                    None => SaveState::Pending,
+                let state = match self.is_of_broken_batch(journal, put.save)? {
+                    true => SaveState::Orphaned,
+                    false => {
+                        self.parked_state(journal, put.save.log)?.unwrap_or(SaveState::Pending)
+                    }
                 };
                 // It replaces the earlier values of its log. Beside others, only the clocks are left to go by.
                 for held in std::mem::take(versions) {

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::body::{Envelope, Mutation};
 use super::index::{RESERVED, check_key};
 use super::parked::ParkedWrite;
 use super::writes::Write;
@@ -302,16 +301,7 @@ impl Owner<'_> {
         journal: &Journal,
         place: Place,
     ) -> Result<Option<Key>> {
-        let run = self.take_run_at(journal, place)?;
-        let body = &run.bodies[(place.seq - run.first.seq) as usize];
-        let is_write = Envelope::split(body.bytes()).is_some_and(|(it, _)| !it.chunk);
-        self.reader(journal).keep(run);
-        let plain =
-            if is_write { self.plaintext(journal, place)? } else { None }.unwrap_or_default();
-        let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
-        Ok(key.filter(|Key { context, name }| {
-            !context.starts_with(RESERVED) && check_key(context, name).is_ok()
-        }))
+        Ok(self.any_key_at(journal, place)?.filter(|it| !it.context.starts_with(RESERVED)))
     }
 
     fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
