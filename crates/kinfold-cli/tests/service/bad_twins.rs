@@ -13,15 +13,27 @@ use crate::witness::{READER, Witness};
 
 /// More than any other row of a new mailbox has.
 const VALUE_BYTES: u64 = 8_000;
+const SPOILT: &[u8] = b"nobody has signed this";
 
-/// Changes a byte amid a mailbox's largest row, under sound checksums, as bad memory would.
-fn spoil(rig: &Rig, relay: usize, id: JournalId) {
-    let depot = FileDepot::open(&rig.folder(Server::Relay(relay)).join("data/mailboxes")).unwrap();
-    let mut bin = depot.open(Bin::Mailbox(id)).unwrap();
-    let rows = bin.scan(&[], &[u8::MAX; 64], usize::MAX).unwrap();
-    let (key, mut row) = rows.into_iter().max_by_key(|(_, row)| row.len()).unwrap();
+/// Stops a relay, and opens its disk.
+fn open_disk(rig: &Rig, relay: usize) -> FileDepot {
+    rig.stop_relay(relay).unwrap();
+    FileDepot::open(&rig.folder(Server::Relay(relay)).join("data/mailboxes")).unwrap()
+}
+
+fn rows(depot: &FileDepot, id: JournalId) -> Vec<(Vec<u8>, Vec<u8>)> {
+    depot
+        .open(Bin::Mailbox(id))
+        .and_then(|mut it| it.scan(&[], &[u8::MAX; 64], usize::MAX))
+        .unwrap()
+}
+
+/// Changes some bytes amid a mailbox's largest row, under sound checksums, as bad memory would.
+fn spoil(depot: FileDepot, id: JournalId) {
+    let (key, mut row) = rows(&depot, id).into_iter().max_by_key(|(_, row)| row.len()).unwrap();
     assert!(row.len() > VALUE_BYTES as usize);
-    row[VALUE_BYTES as usize / 2] ^= 1;
+    row[VALUE_BYTES as usize / 2..][..SPOILT.len()].copy_from_slice(SPOILT);
+    let mut bin = depot.open(Bin::Mailbox(id)).unwrap();
     bin.put(&key, &row).and_then(|()| bin.commit()).and_then(|()| depot.sync()).unwrap();
 }
 
@@ -39,8 +51,7 @@ fn bad_goods_in_one_relay_reach_no_twin() {
     drill.survive("one of the two relays that have a save spoils it", |_| {
         rig.set_site(2, State::Down).unwrap();
         witness.upload("note", VALUE_BYTES);
-        rig.stop_relay(0).unwrap();
-        spoil(&rig, 0, witness.journal());
+        spoil(open_disk(&rig, 0), witness.journal());
         // The third can catch up only with that one.
         part(true);
         bring_back(&rig);
@@ -59,6 +70,11 @@ fn bad_goods_in_one_relay_reach_no_twin() {
         witness.find_uploads();
     });
     drill.finish();
+    let is_spoilt = |relay| {
+        let rows = rows(&open_disk(&rig, relay), witness.journal());
+        rows.iter().any(|(_, row)| memchr::memmem::find(row, SPOILT).is_some())
+    };
+    assert_eq!([0, 1, 2].map(is_spoilt), [true, false, false]);
 }
 
 #[test]
