@@ -116,7 +116,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Rounds: three relays that replicate by union](rounds.md)
 - [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Trying to break the cells](breaking-cells.md)
-- [A new disk whose twins restart](new-disks.md), and [the gate of cells: what fresh seeds found](gate-of-cells.md)
+- [A new disk whose twins restart](new-disks.md), and [the gate of cells](gate-of-cells.md)
 - [Trying to break moves and changes of layout](breaking-moves.md)
 - [Playing and auditing cells](auditing-cells.md)
 - [What a cell of twins costs](what-a-cell-costs.md)

@@ -1,9 +1,54 @@
-# The gate of cells: what fresh seeds found
+# The gate of cells
 
-**Result:** the gate is not met yet. It asks for 1,000 fresh seeds of each kind of `hostile --cells`, and for 98% on time on four cells. The runs below found no lost upload and no wrong answer of a cell.
-They are all from before layouts could change in a trial.
+**Result:** each failure that the design lists is a test on real processes, and a relay that is held to 512 MB refills 200,000 mailboxes under load.
+The gate also asks for 1,000 fresh seeds of each kind of `hostile --cells`, and for 98% on time on four cells. Those are [not shown](#runs).
+
+## Which test is which failure
+
+The tests are in `kinfold-cli/tests/service/`. Each runs under the load of 84 phones, checks their whole history, and has a reader that tries each "caught up". The last column has the exceptions.
+
+| Failure | Tests | Not shown |
+| --- | --- | --- |
+| A site dies, freezes or is cut off | `each_site_dies_in_turn`, `a_site_freezes_and_wakes`, `a_site_that_is_cut_off_never_says_caught_up` | No test has a time limit. The benchmark `pauses` [measures that](auditing-cells.md#figures). |
+| A twin is slow | `a_twin_is_slow` | The same |
+| A link between twins fails one way | `twins_whose_link_fails_one_way_go_on_through_the_third` | |
+| A site is away, and another relay restarts | `with_a_site_away_and_another_restarted_saves_go_on_and_wakes_need_guardians` | |
+| All three restart, or a disk is put back | `all_three_restart`, `an_old_disk_and_a_twin_that_was_away_never_say_caught_up` | |
+| A site returns after two weeks | `a_site_that_returns_catches_up_and_brings_no_banned_journal_back`, and the case `site-returns-after-weeks` | Only the case has the weeks and a deleted identity, and it has no load. |
+| A disk is empty | `an_empty_disk_is_refilled_by_its_twins`, `with_a_site_away_and_another_empty_saves_go_on`, `a_cell_that_restarts_with_an_empty_disk_needs_only_its_guardians` | The last has no load. |
+| Two sites are lost | `with_two_sites_lost_the_third_confirms_nothing`, `two_sites_are_lost_for_good` | |
+| A site is lost amid a move | `a_site_is_lost_and_the_command_is_killed_at_each_layout_of_a_move` | |
+| A 128 MiB upload | `notes_and_votes_go_on_beside_an_upload_of_128_mib` | How long that journal's own notes wait |
+| All members save at once | `all_members_save_and_wake_at_once` | It counts no comparisons. An answer [may wait for a further round](rounds.md). |
+| A rolling upgrade | `a_rolling_restart_keeps_nobody_waiting`, `in_a_rolling_upgrade_new_goods_hear_busy_until_two_twins_know_them` | The later release is today's program behind a translator. |
+| Bad goods get into one relay | `bad_goods_in_one_relay_reach_no_twin` | Only a spoilt run. That relay keeps it. |
+
+An unknown kind of message between twins ends their link. The cell goes on while only one relay sends it, so a later release must not send one to an older twin.
+
+The last two tests were tried on a program that takes a twin's runs unchecked, and says that it holds unknown goods. The upgrade's test failed, but the other passed, since its reader still got the true value.
+It now looks for the spoilt bytes on each disk, and fails on that program.
+
+## Refilling and restarting
+
+`cargo bench -p kinfold --bench relay -- cell` fills two relays, and starts the third on an empty disk with `RLIMIT_DATA` at 512 MB and a quarter of that as its cache. The files' pages are evicted each second.
+Meanwhile 12 phones save about 100 times a second in all, and 4 guardians keep returning. All ran on four cores of a busy machine, in an optimised build without LTO. Each refill was run once.
+
+| Mailboxes | Trial | Seconds until it has confirmed a save as a sure relay | Peak MiB | Others' saves: p99 and longest, in ms |
+| --- | --- | --- | --- | --- |
+| 200,010, with 4.1 GB | Refill | 274 | 333 | 152 and 878 |
+| | Three restarts | 2.2, 2.4 and 2.2 | 128 | 29 and 35 |
+| 650,010, with 2.6 GB | Refill | **It ran out of memory** with about 540,000 | | |
+
+After the first, that relay served every fact of 14,310 mailboxes, and had to pull none.
+
+Three copies of a million mailboxes take 16 GB, and the disk had no room for that. So one of **two** relays with 1,000,470 mailboxes was started three times by hand, with that cap and no load.
+It was open after 3.9, 5.4 and 5.2 s, had caught up with its twin after 4.5, 5.8 and 5.3 s, and took 265 MiB. The target is 30 s.
+
+So memory is not bounded by the settings alone. By those restarts it grows by about 180 bytes for each mailbox, probably for the depot's index.
 
 ## Runs
+
+The runs below found no lost upload and no wrong answer of a cell. They are all from before layouts could change in a trial.
 
 The first column is from before [the checks were mended](changed-checks/gate-of-cells.md), and the second from after all but `bounded`. Both have the cures of [new disks](new-disks.md) and doubts.
 
@@ -43,6 +88,7 @@ Sharing the audit's verdicts among disks with equal digests would save about a t
 | `liars` 93000806 | A relay past its limit | The checker lacked the rule that twins take all |
 | `moves` 92000110 | A device's own acknowledged save was gone | Probably the ledger: a write had replaced it through two others, of which one had listed it by hash. Not confirmed. |
 | `months` 93000029 | A replaced value stayed for 130 days | **Open.** [A write that lists another waits for that one's release](#two-waits-in-a-row). Neither the cell nor the recovery has a part in it. |
+| `moves` 55002, on b0b79c89 | A relay held 60,927 bytes, with 57,344 allowed | **Open.** Guardians were refilling a full service through four relays, after moves. Twins and moves heed no quota, which would explain it. Seeds 55000 to 55039 of `honest`, `liars` and `buckets` passed there. |
 | `months --service` 93000183 | A service on PostgreSQL held 101,127 bytes, with 98,304 allowed | **Open.** Guardians were refilling two cells. |
 
 ## Two waits in a row
