@@ -577,7 +577,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
         Edit("relay/refill/lineage.rs", "seen.version <= it.version", "true"),
     ),
     "a-restore-is-no-loss": (
-        "a_service_that_was_restored_or_wiped_is_no_evidence",
+        "a_relay_notices_a_folder_from_before_its_upgrade_or_its_wipe",
         Edit("relay/refill.rs", "if before.folder != stint.folder {", "if false {"),
     ),
     "time-makes-a-mailbox-current": (
@@ -601,23 +601,16 @@ TESTED: dict[str, tuple[str, Edit]] = {
         ),
     ),
     "object-named-without-its-note": (
-        "nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_one",
+        "a_writer_that_stalls_while_its_object_is_collected_does_not_name_that",
         Edit("relay/objects/haul.rs", "if !ledger.is_writing(journal, name) {", "if false {"),
     ),
     "upload-named-without-its-note": (
-        "an_upload_whose_object_another_relay_has_collected_is_sent_again",
+        "an_upload_whose_object_was_collected_meanwhile_is_sent_again",
         Edit("relay/objects/upload.rs", "self.ledger.has(object)", "true"),
-    ),
-    "sweep-by-an-old-head": (
-        "nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write",
-        Edit(
-            "relay/objects/haul.rs",
-            "self.commit(|journal, rows| Ledger::load(journal, rows))?",
-            "self.look(|_, _, ledger| Ok(ledger))?",
-        ),
     ),
 }
 BUGS |= {name: [edit] for name, (_, edit) in TESTED.items()}
+SUITES = ["node", "disk", "sockets"]
 # A test also stands in for the seeds if none of the first 500 shows a bug.
 TESTS = {name: test for name, (test, _) in TESTED.items()} | {
     "one-receipt-a-guardian": "a_save_that_too_few_closings_name_stays_acknowledged",
@@ -659,7 +652,8 @@ def planted(bugs: dict[str, list[Edit]]) -> dict[str, str]:
 
 def build(copy: Path) -> dict[str, str]:
     """The paths of the program and of the tests, by the names of their targets."""
-    command = "cargo build --locked --quiet --workspace --bin kinfold --test node --test disk"
+    command = "cargo build --locked --quiet --workspace --bin kinfold"
+    command += "".join(f" --test {suite}" for suite in SUITES)
     built = subprocess.run(
         [*command.split(), "--message-format=json-render-diagnostics"],
         cwd=copy,
@@ -723,7 +717,7 @@ def main() -> int:
     missed = 0
     for name in args.bugs or BUGS:
         if test := TESTS.get(name):
-            failure = catch(name, [programs["node"]], test) or catch(name, [programs["disk"]], test)
+            failure = next(filter(None, (catch(name, [programs[it]], test) for it in SUITES)), None)
         else:
             kind = KINDS.get(name, "honest").split()
             failure = catch(name, [*hostile, "--kind", *kind, "--seeds"], args.seeds)

@@ -444,6 +444,39 @@ fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
     }
 }
 
+#[test]
+fn a_writer_that_stalls_while_its_object_is_collected_does_not_name_that() {
+    let (mut world, bucket) = (World::new(1), MemoryBucket::default());
+    world.only(&[]);
+    upload(&mut world, 0);
+    let relay = world.peers[RELAY].relay.as_ref().unwrap().mailboxes().clone();
+    relay.use_bucket(std::sync::Arc::new(bucket.clone()), Keep::Always);
+    let (id, now, shared, other) =
+        (world.journal, world.time(RELAY), bucket.clone(), relay.clone());
+    bucket.state().after_write = Some(Box::new(move || {
+        shared.state().hides_writes = true;
+        (0..3).for_each(|_| other.run_haul_for(id, &|| now.after_sleep(60)).unwrap());
+        // No object has a note by now.
+        shared.delete(id, &shared.list(id).unwrap()).unwrap();
+    }));
+    relay.run_haul_for(id, &|| now).unwrap();
+    assert!(bucket.state().writes > 1);
+    assert_fetches_photos(&mut world, 1);
+}
+
+#[test]
+fn an_upload_whose_object_was_collected_meanwhile_is_sent_again() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    let relay = world.peers[RELAY].relay.as_ref().unwrap().mailboxes().clone();
+    let (id, later) = (world.journal, world.time(RELAY).after_sleep(60));
+    bucket.state().after_write = Some(Box::new(move || relay.run_haul_for(id, &|| later).unwrap()));
+    upload(&mut world, 0);
+    assert!(!bucket.state().warrants.is_empty());
+    outwait_warrants(&mut world);
+    assert!(!bucket.state().deleted.is_empty());
+    assert_fetches_photos(&mut world, 1);
+}
+
 /// A cell whose relays share a bucket, with every phone offline.
 fn service_with_bucket() -> (World, MemoryBucket) {
     let (mut world, bucket) = (crate::cells::founded(), MemoryBucket::default());
