@@ -41,6 +41,7 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/kinfold")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keep-data", action="store_true", help="copy the disks into the folder")
+    parser.add_argument("--cell", action="store_true", help="twins, and SeaweedFS as their bucket")
     options = parser.parse_args()
     folder: Path = options.folder
     if os.geteuid() != 0:
@@ -56,12 +57,20 @@ def main() -> int:
     except (OSError, tomllib.TOMLDecodeError) as error:
         parser.error(str(error))
 
+    # A service's bucket comes first in the list, and suffers no fault.
+    listed = [len(plan.MACHINES)] * options.cell + list(plan.MACHINES)
     addresses = folder / "addresses"
-    addresses.write_text("".join(f"{address(index)}:{PORT}\n" for index in plan.MACHINES))
+    addresses.write_text("".join(f"{address(index)}:{PORT}\n" for index in listed))
     command = [options.binary, "fleet", "machine", str(options.scenario), "--listen", "0.0.0.0"]
     command += ["--addresses", str(addresses), "--relays", str(len(plan.RELAYS))]
-    network = Network(len(plan.MACHINES))
-    fleet = [Machine(folder, index, command, network) for index in plan.MACHINES]
+    if options.cell:
+        (folder / "fleet.key").write_text(os.urandom(32).hex())
+        command += ["--cells", "1", "--key-file", str(folder / "fleet.key")]
+    network = Network(len(listed))
+    fleet = [
+        Machine(folder, index, [*command, "--index", str(listed.index(index))], network)
+        for index in sorted(listed)
+    ]
     notes.keep_safe(fleet)
     try:
         for machine in fleet:
@@ -76,8 +85,7 @@ def main() -> int:
     finally:
         for machine in fleet:
             if machine.powered:
-                machine.process.kill()
-                machine.process.wait()
+                machine.kill()
             if options.keep_data:
                 machine.copy_data(folder / "data")
     failures += verdict.failures(options.binary, folder, hits, zero_s + load["seconds"])
@@ -96,7 +104,9 @@ def isolate() -> None:
 def wait_for_load(fleet: list[Machine]) -> int:
     """Returns the load's start, in seconds since 1970."""
     deadline = time.monotonic() + PATIENCE_S
-    while not (found := re.search(r"phase 1 .* starts at (\d+)\n", fleet[-1].log.read_text())):
+    while not (
+        found := re.search(r"phase 1 .* starts at (\d+)\n", fleet[plan.HOSTS[-1]].log.read_text())
+    ):
         check_running(fleet)
         if time.monotonic() > deadline:
             raise subprocess.TimeoutExpired("set-up", PATIENCE_S)

@@ -1,7 +1,9 @@
 """One process of the fleet, with a disk of its own that can lose what was not synced."""
 
+import contextlib
 import fcntl
 import os
+import select
 import shutil
 import signal
 import struct
@@ -16,6 +18,19 @@ EXT4_IOC_SHUTDOWN = 0x8004587D
 NO_LOG_FLUSH = 2
 
 
+def signal_all(pid: int, number: signal.Signals) -> list[int]:
+    """Signals a process and then all below it, and returns their ids. A twin is its machine's grandchild."""
+    try:
+        os.kill(pid, number)
+        lists = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/children")]
+    except (ProcessLookupError, FileNotFoundError):
+        return []
+    return [
+        pid,
+        *(it for child in " ".join(lists).split() for it in signal_all(int(child), number)),
+    ]
+
+
 class Machine:
     """Its process and its disk's image end with this process, however that ends."""
 
@@ -24,8 +39,7 @@ class Machine:
         self.log, self.out = folder / f"{index}.log", folder / "out" / str(index)
         self.disk = Path(f"/run/disk{index}")
         self.data, self.witness = self.disk / "data", self.disk / "never-synced"
-        self.command = [*command, "--index", str(index), "--data", str(self.data)]
-        self.command += ["--out", str(self.out)]
+        self.command = [*command, "--data", str(self.data), "--out", str(self.out)]
         descriptor, name = tempfile.mkstemp(dir=folder)
         os.unlink(name)
         self.image = f"/proc/{os.getpid()}/fd/{descriptor}"
@@ -41,13 +55,26 @@ class Machine:
         self.powered = True
 
     def pause(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
+        signal_all(self.process.pid, signal.SIGSTOP)
 
     def resume(self) -> bool:
         """Returns whether the process had stopped."""
         state = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(") ")[2][0]
-        self.process.send_signal(signal.SIGCONT)
+        signal_all(self.process.pid, signal.SIGCONT)
         return state == "T"
+
+    def kill(self) -> None:
+        """Returns once none of its processes has the disk open."""
+        if self.process.poll() is not None:
+            return
+        handles = [os.pidfd_open(it) for it in signal_all(self.process.pid, signal.SIGSTOP)]
+        for handle in handles:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
+        for handle in handles:
+            select.select([handle], [], [])
+            os.close(handle)
+        self.process.wait()
 
     def cut_disk(self) -> None:
         """Shuts the file system down without writing anything out. Pause the process first."""
@@ -60,8 +87,7 @@ class Machine:
         """Ends the process where no peer sees its connections close."""
         self.powered = False
         self.network.unplug(self.index)
-        self.process.kill()
-        self.process.wait()
+        self.kill()
         subprocess.run(["umount", self.disk], check=True)
 
     def destroy_disk(self) -> None:

@@ -6,6 +6,7 @@
 It exits with 0 if all held, 1 on violations, and 2 if its set-up failed. --doctor plants lies in a kept record.
 
 A seed fixes the draws and the profile, not the timing. `--with a,b` and `--without a,b` override the profile.
+`--with cell` makes the relays the three twins of a cell.
 Days need `unshare --time` (and `cc` for the wall clock); full disks need `unshare -m`. Without them those
 faults are left out, and the summary says so. The folder of a failed run keeps its record and logs.
 

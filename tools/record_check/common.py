@@ -46,6 +46,7 @@ FEATURES = {
     "tight": 0.12,
     "forget": 0,
     "cancel": 0.5,
+    "cell": 0,
 }
 CONTEXTS = ["", "", "", "c"]
 QUOTA = 2 << 20

@@ -111,12 +111,15 @@ class Node:
         self.paused = self.full = self.gone = False
         self.backups, self.skew_s, self.homes = {}, 0, 0
         self.home = self.new_home()
-        self.socket = (
-            socket.socket()
-        )  # Bound but not listening: nobody takes the port while the node is down.
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self.socket.bind(("127.0.0.1", 0))
-        self.port = self.socket.getsockname()[1]
+        self.sockets: list[socket.socket] = []
+        self.port = self.reserve_port()
+
+    def reserve_port(self) -> int:
+        """It is bound but not listening, so nobody takes it while the node is down."""
+        self.sockets.append(bound := socket.socket())
+        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        bound.bind(("127.0.0.1", 0))
+        return int(bound.getsockname()[1])
 
     def new_home(self) -> Path:
         self.homes += 1
@@ -223,13 +226,44 @@ class Relay(Node):
         super().__init__(w, name)
         self.config = self.home / "relay.toml"
         self.home.mkdir()
-        self.config.write_text(
+        self.key = ""
+
+    def settings(self) -> str:
+        return (
             f'listen = "127.0.0.1:{self.port}"\ndisk_threads_max = 8\ncache_bytes = 8388608\n'
-            + w.relay_limits
+            + self.w.relay_limits
         )
-        self.key = subprocess.check_output(
-            [w.binary, "relay", "--config", self.config, "--contact"], text=True
-        ).split("@")[0]
+
+    @staticmethod
+    def set_up(w: World) -> list[Relay]:
+        """Two or three separate relays, or the twins of a cell."""
+        relays = [Relay(w, f"relay{i}") for i in range(3 if w.has & {"three", "cell"} else 2)]
+        if "cell" in w.has:
+            Relay.join(w, relays)
+        for relay in relays:
+            if "cell" not in w.has:
+                relay.config.write_text(relay.settings())
+            relay.key = subprocess.check_output(
+                [w.binary, "relay", "--config", relay.config, "--contact"], text=True
+            ).split("@")[0]
+        return relays
+
+    @staticmethod
+    def join(w: World, relays: list[Relay]) -> None:
+        """Gives each the folder that `service init` makes for it."""
+        description = w.folder / "scratch" / "service" / "service.toml"
+        description.parent.mkdir(parents=True)
+        text = f"sites = {[relay.name for relay in relays]}\n"
+        for relay in relays:
+            text += (
+                f'[[relays]]\nname = "{relay.name}"\nsite = "{relay.name}"\ncell = 0\n'
+                f'address = "127.0.0.1:{relay.reserve_port()}"\n[relays.settings]\n'
+                + relay.settings().replace("[limits]", "[relays.settings.limits]")
+            )
+        description.write_text(text)
+        subprocess.check_output([w.binary, "-q", "service", "init", "--config", description])
+        for relay in relays:
+            shutil.copytree(description.parent / relay.name, relay.home, dirs_exist_ok=True)
 
     def start(self) -> None:
         if self.process and self.process.poll() is not None:
@@ -266,10 +300,10 @@ class Phone(Node):
         w.phones.append(self)
 
     def init(self) -> None:
-        relays = [
-            f"--relay={relay.key}@127.0.0.1:{wire.port}"
-            for relay, wire in zip(self.w.relays, self.wires)
-        ]
+        addresses: dict[str, list[str]] = {}
+        for relay, wire in zip(self.w.relays, self.wires):
+            addresses.setdefault(relay.key, []).append(f"127.0.0.1:{wire.port}")
+        relays = [f"--relay={key}@{'+'.join(each)}" for key, each in addresses.items()]
         if self.call(
             "init",
             self.name,

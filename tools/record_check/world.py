@@ -1251,7 +1251,7 @@ class World:
                 t.join()
 
     def found(self) -> None:
-        self.relays = [Relay(self, f"relay{i}") for i in range(3 if "three" in self.has else 2)]
+        self.relays = Relay.set_up(self)
         for relay in self.relays:
             relay.start()
         self.owners = [Owner(name) for name in "ABC"]
