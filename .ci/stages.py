@@ -37,7 +37,6 @@ class State(Enum):
 class Stage:
     name: str
     needs: list["Stage"]
-    follows: list["Stage"]
     niceness: int
     log: Path
     state: State = State.WAITING
@@ -62,10 +61,9 @@ def parse(plan: str, logs: Path) -> list[Stage]:
     stages: dict[str, Stage] = {}
     for line in plan.strip().splitlines():
         name, *words = line.replace(":", " ").split()
-        needs = [stages[word] for word in words if word not in ("nice", "alone")]
-        follows = list(stages.values()) if "alone" in words else []
+        needs = [stages[word] for word in words if word != "nice"]
         niceness = 10 if "nice" in words else 0
-        stages[name] = Stage(name, needs, follows, niceness, logs / f"{name}.log")
+        stages[name] = Stage(name, needs, niceness, logs / f"{name}.log")
     return list(stages.values())
 
 
@@ -128,12 +126,10 @@ class Run:
         for stage in self.those(State.WAITING):
             if any(it.is_over() and it.state is not State.PASSED for it in stage.needs):
                 stage.state = State.SKIPPED
-            elif all(it.is_over() for it in stage.needs + stage.follows):
+            elif all(it.is_over() for it in stage.needs):
                 self.start(stage)
 
     def start(self, stage: Stage) -> None:
-        if stage.follows:
-            end_all_processes()
         command = ["nice", "-n", str(stage.niceness), *self.command, stage.name]
         files = [
             (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
@@ -194,7 +190,7 @@ def main(plan: str, command: list[str], logs: Path, stage_s_max: float = STAGE_S
     logs.mkdir(parents=True, exist_ok=True)
     run = Run(parse(plan, logs), command, stage_s_max)
     with tempfile.TemporaryDirectory(prefix="", ignore_cleanup_errors=True) as scratch:
-        # As root, a service runs its databases as another user.
+        # Some cases run a program as another user.
         os.chmod(scratch, 0o1777)
         os.environ["TMPDIR"] = scratch
         try:

@@ -41,11 +41,11 @@ class Stages(unittest.TestCase):
         self.assertIn(") Z ", stat)
 
     def test_stages_run_side_by_side_unless_they_must_wait(self) -> None:
-        for plan in ["ping:\npong: nice", "slow:\nchecks: slow", "slow:\nchecks: alone"]:
+        for plan in ["ping:\npong: nice", "slow:\nchecks: slow"]:
             self.assertEqual(self.play(plan)[0], 0, plan)
 
     def test_a_failure_is_shown_last_and_skips_only_what_needs_it(self) -> None:
-        status, said = self.play("fails:\nneedy: fails\nneedier: needy\nother: alone")
+        status, said = self.play("fails:\nneedy: fails\nneedier: needy\nother:")
         self.assertEqual(status, 1)
         self.assertRegex(said, r"the reason\n.* FAILED: fails\n$")
         self.assertEqual({it.name for it in self.folder.iterdir()}, {"logs", "other"})

@@ -119,7 +119,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A new disk whose twins restart](new-disks.md), and [the gate of cells](gate-of-cells.md)
 - [Trying to break moves and changes of layout](breaking-moves.md)
 - [Playing and auditing cells](auditing-cells.md)
-- [What a cell of twins costs](what-a-cell-costs.md)
+- [What a cell of twins costs](what-a-cell-costs.md), and [deleting the service on PostgreSQL](deleting-postgresql.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [What twins exchange besides goods](the-slip.md)
 - [Moving partitions, and putting them back](moving-partitions.md)

@@ -9,7 +9,7 @@ of a link's frames until one sync had ended. On a store that relays share, none 
 - The cache can be old, so even a question needs the store's word.
 - One cell can hang while the others commit.
 
-[service.md](../docs/protocol/service.md) has the rules. This says why they are those.
+service.md has the rules. This says why they are those.
 
 ## Choices
 

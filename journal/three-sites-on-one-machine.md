@@ -53,7 +53,7 @@ PostgreSQL refuses root, and `nobody` cannot enter root's home or a folder from 
 A script of fixed length would make a test fail on a slow machine. So the tests write their script as they play it, go on until
 saves are acknowledged again, and give script and history to the usual checker.
 
-[local-service.md](../docs/local-service.md#how-long-a-failure-lasts) has the waits. They depend on spare CPU. With eight tests at once
+local-service.md has the waits. They depend on spare CPU. With eight tests at once
 and a load average of 80 on 32 cores, the slowest note waited 32 to 37 s through a site's loss, and up to 39 s while it came back.
 
 ## The service against separate relays

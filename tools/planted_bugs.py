@@ -57,9 +57,6 @@ class Edit:
 
 
 BUGS: dict[str, list[Edit]] = {
-    "push-after-a-failed-swap": [
-        Edit("relay/push/plan.rs", "Ok(true) => done", "Ok(true) | Err(_) => done")
-    ],
     "each-relay-has-its-own-budget": [
         Edit(
             "relay/push/plan.rs",
@@ -424,18 +421,7 @@ BUGS: dict[str, list[Edit]] = {
         )
     ],
 }
-# The bugs that only relays with a shared store can show.
-SERVICE_BUGS: dict[str, list[Edit]] = {
-    "confirm-a-lost-swap": [
-        Edit("relay/checkout.rs", "if !is_change && read_term", "if read_term"),
-    ],
-    "confirm-an-unknown-commit": [
-        Edit("relay/checkout.rs", "answer.map_or(Outcome::Unknown,", "answer.map_or(Outcome::Kept,")
-    ],
-    "answer-from-the-cache": [
-        Edit("relay/mailbox.rs", "needs_check = true", "needs_check = false")
-    ],
-    "answer-from-an-earlier-read": [Edit("relay/checkout.rs", "came_at < read_at", "true")],
+CELL_BUGS: dict[str, list[Edit]] = {
     "news-before-the-commit": [
         Edit(
             "relay/mailbox/keeping.rs",
@@ -443,8 +429,6 @@ SERVICE_BUGS: dict[str, list[Edit]] = {
             "posts.into_iter().for_each(|post| post());",
         )
     ],
-}
-CELL_BUGS: dict[str, list[Edit]] = {
     "confirm-before-a-twin-has-it": [
         Edit("relay/twins/rounds.rs", "it.given.min(it.taken) >= round", "it.taken >= round")
     ],
@@ -467,7 +451,7 @@ CELL_BUGS: dict[str, list[Edit]] = {
         Edit("relay/twins/rounds.rs", "own.min(it.certainty)", "own.max(Certainty::Sure)")
     ],
 }
-BUGS |= SERVICE_BUGS | CELL_BUGS
+BUGS |= CELL_BUGS
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
@@ -481,8 +465,7 @@ KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
 KINDS |= {name: "batches" for name in BUGS if name.startswith(("batch-", "changes-"))}
 KINDS |= {"relay-skips-a-statement": "releases"}
-KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
-KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
+KINDS |= {"each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(CELL_BUGS, "honest --cells")
 
 HOME = "node/env/journal_home.rs"

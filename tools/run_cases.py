@@ -88,7 +88,7 @@ def execute(
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch,
         tempfile.TemporaryFile("w+", errors="replace") as log,
     ):
-        # As root, a service runs its databases as another user.
+        # Some cases run a program as another user.
         os.chmod(scratch, 0o755)
         child = subprocess.Popen(
             command,

@@ -27,7 +27,7 @@ use settings::Settings;
 use tokio::runtime::Runtime;
 
 /// Each kind of file: its name, and a reader that returns whether it was accepted.
-const FILES: [(&str, Reader); 9] = [
+const FILES: [(&str, Reader); 8] = [
     ("phone.toml", phone),
     ("relay.toml", relay),
     ("relays.toml", relay_list),
@@ -36,7 +36,6 @@ const FILES: [(&str, Reader); 9] = [
     ("machines.toml", |path, _| scale::scenario::Scenario::load(path).is_ok()),
     ("script.jsonl", |path, _| Script::load(path).is_ok()),
     ("relay.key.banned", |path, _| start_relay(RelayOptions::new(path.parent().unwrap()))),
-    ("backup", |path, _| kinfold::service::check_backup(path, PeerKey([0; 32])).is_ok()),
 ];
 
 const PROVIDERS: &str = r#"
@@ -75,19 +74,12 @@ fn seeds() -> Vec<Vec<u8>> {
         proxy: Some("http://ann:secret@proxy.test:1".into()),
         limits: Some(Limits::phone()),
     };
-    let copies = [("a", "postgresql://ann@a.test:1/mail"), ("b", "host=b.test user=ann")];
     let relay = RelayOptions {
         metrics: listen,
         relays: relays.clone(),
         relay_list: Some("relays.toml".into()),
         operator,
         urgent_mail: Some(UrgentMail { command: vec!["push".into()], ..UrgentMail::default() }),
-        service: Some(kinfold::ServiceOptions {
-            site: "a".into(),
-            cells: [("one".into(), copies.map(|(site, text)| (site.into(), text.into())).into())]
-                .into(),
-            ..Default::default()
-        }),
         ..RelayOptions::default()
     };
     let files = [
@@ -100,8 +92,7 @@ fn seeds() -> Vec<Vec<u8>> {
         include_str!("../../scripts/every-step.jsonl").into(),
         format!("{:064}\n{:064}\n", 1, 2),
     ];
-    let backup = [&[FILES.len() as u8 - 1][..], b"kinfold service backup\n\x01", &[0; 44]];
-    let mut seeds = vec![backup.concat()];
+    let mut seeds = Vec::new();
     for (kind, text) in (0..).zip(files) {
         let input = |text: &str| [&[kind], text.as_bytes()].concat();
         assert!(read(&input(&text)), "the seed for {} is refused", FILES[usize::from(kind)].0);

@@ -6,9 +6,10 @@
   generations and objects stay where they were, and run on a cell.
 - `hostile --service`, `fleet run --cells`, `fleet sites` and `fleet machine --cells` start twins. `tests/service/{bucket,commands,launcher,keys}.rs` use those.
 - The cases `copied-cell-deletes-originals-objects` and `wait-runs-while-cell-is-out-of-reach` are in `tools/cases/cells/`.
+- The push planner's tests run on one relay, whose notes come in order, and no longer on a shared store.
 - Two tests in which another relay overtook a haul or an upload now overtake it on the same relay, since no two relays share a mailbox's rows.
 
-Porting found that twins could never borrow an upload's object whose last chunk was under 64 bytes, and that a cell timed no wait for a quorum. Both are fixed.
+Porting found that twins could never borrow an upload's object whose last chunk was under 64 bytes, and that a cell timed no wait for a quorum. A lone relay that restarted also forgot the timer of a push that had just missed its beat. All three are fixed.
 
 ## Weaker than before
 

@@ -101,43 +101,6 @@ groups:
         for: 2h
         labels: { severity: ticket }
         annotations: { summary: "The cell of {{ $labels.instance }} is 70% full, or will be full within 30 days." }
-  - name: kinfold-postgres
-    rules:
-      - alert: KinfoldCellDown
-        expr: max by (cell) (kinfold_cell_up) == 0
-        for: 1m
-        labels: { severity: page }
-        annotations: { summary: "No relay can commit to cell {{ $labels.cell }}." }
-      - alert: KinfoldCellDamaged
-        expr: sum by (cell, copy) (increase(kinfold_cell_damage_total[1h])) > 0
-        labels: { severity: page }
-        annotations: { summary: "Cell {{ $labels.cell }} is damaged in site {{ $labels.copy }}." }
-      - alert: KinfoldRelayCutOff
-        expr: kinfold_cell_up == 0 and on (cell) kinfold_cell_up == 1
-        for: 5m
-        labels: { severity: ticket }
-        annotations: { summary: "Others reach cell {{ $labels.cell }}, but {{ $labels.instance }} does not." }
-      # A relay that is cut off shows what it last saw, so these two ask only the others.
-      - alert: KinfoldStandbyMissing
-        expr: >-
-          max by (cell) (kinfold_cell_standbys and kinfold_cell_up == 1) < 2
-          or min by (cell) (kinfold_cell_lag_bytes and kinfold_cell_up == 1) > 1e9
-        for: 10m
-        labels: { severity: ticket }
-        annotations: { summary: "Cell {{ $labels.cell }} would stop if it lost one more site." }
-      - alert: KinfoldPartitionsUnserved
-        expr: >-
-          sum(max by (cell) (kinfold_cell_partitions and kinfold_cell_up == 1)) < 1024
-          and min(max by (cell) (kinfold_cell_up)) == 1
-          and sum(changes(kinfold_cell_partitions[5m])) == 0
-        for: 1m
-        labels: { severity: page }
-        annotations: { summary: "All cells are up, but none serves some partition." }
-      - alert: KinfoldCommitsSlow
-        expr: histogram_quantile(0.99, sum by (cell, le) (rate(kinfold_cell_commit_seconds_bucket[5m]))) > 0.5
-        for: 15m
-        labels: { severity: ticket }
-        annotations: { summary: "One commit in 100 takes over half a second in cell {{ $labels.cell }}." }
   - name: kinfold-bucket-and-pushes
     rules:
       - alert: KinfoldBucketDown

@@ -9,9 +9,6 @@ pub type KeyRange = std::ops::RangeInclusive<Vec<u8>>;
 /// Is shown a key and its value, and says whether it wants the next.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
 
-/// What a store would have to fetch for some reads, in a form of its own.
-pub type Wish = Box<dyn std::any::Any + Send>;
-
 /// An ordered map of bytes with atomic, durable commits.
 ///
 /// Reads see uncommitted writes. Dropping a store discards them. A read returns what was written
@@ -50,12 +47,6 @@ pub trait Store: Send {
     /// Whether every row can be read without waiting for the disk.
     fn is_resident(&self) -> bool {
         false
-    }
-
-    /// What to fetch ahead of reading the first rows with `from <= key < to`, if that saves a round trip.
-    /// The store bounds how much that is. See [`Cells::read_ahead`](crate::Cells::read_ahead).
-    fn wish(&mut self, _from: &[u8], _to: &[u8]) -> Option<Wish> {
-        None
     }
 
     /// The memory that dropping it would free.
@@ -186,10 +177,4 @@ pub enum DiskError {
     /// Anything else, such as a failed sync or a locked phone.
     #[error("the disk failed: {0}")]
     Failed(String),
-    /// A store that relays share does not answer for now.
-    #[error("the store is out of reach: {0}")]
-    Unavailable(String),
-    /// Another relay has replaced the rows that were being read.
-    #[error("another relay has changed the mailbox")]
-    Replaced,
 }

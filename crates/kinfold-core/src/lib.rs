@@ -50,7 +50,7 @@ mod word;
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use dial_rank::DialRank;
-pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
+pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
 pub use draft_backup::{BACKUP_TOKEN_TYPE, BackupKey, BackupSummary};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
@@ -65,12 +65,11 @@ pub use pass::Pass;
 pub use relay::with_new_goods;
 pub use relay::{
     Arrival, BanOrder, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures,
-    Cells, Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts,
-    Forwarder, Front, HeadVersion, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
-    ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget,
-    PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, StoreDepot, Swap,
-    SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,
-    TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
+    Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts, Forwarder, Front, Indexed, Keep,
+    Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName, PUSH_REQUEST_MS, PUSH_WAIT_MS,
+    PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason, PushWays, RelayNode, Search,
+    Stint, StoreDepot, TEND_MS, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures, TwinLane,
+    TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
 pub use relay::{backups as backup, import};
 pub use rendezvous::mailboxes;

@@ -432,10 +432,6 @@ impl Rows {
         self.store.is_resident()
     }
 
-    pub fn wish(&mut self, from: &RowKey, to: &RowKey) -> Option<crate::Wish> {
-        self.store.wish(&from.0, &to.0)
-    }
-
     pub fn memory_bytes(&self) -> usize {
         self.store.memory_bytes()
     }

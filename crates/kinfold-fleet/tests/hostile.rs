@@ -7,15 +7,6 @@ use kinfold_fleet::hostile::{self, Kind, Trials};
 #[test]
 fn the_promises_hold_while_buckets_fail() {
     hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
-    // In seed 65, another relay replaces a leaf amid a page.
-    hold(Trials { kind: Kind::Buckets, cells: false, service: true }, 60..70, &["object_checked"]);
-}
-
-#[test]
-fn a_small_service_keeps_its_limit_and_hints_only_at_committed_heads() {
-    for seed in [122, 169, 195, 200, 246] {
-        hold(Trials { kind: Kind::Buckets, cells: false, service: true }, seed..seed + 1, &[]);
-    }
 }
 
 #[test]
@@ -66,13 +57,8 @@ fn they_hold_on_the_other_kinds_of_seed() {
 }
 
 #[test]
-fn a_service_keeps_each_phones_budget_of_pushes() {
-    hold(Kind::Pushes, 0..10, &["pushed_again", "relays", "site_down", "clock"]);
-}
-
-#[test]
 fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
-    let cells = |kind| Trials { kind, cells: true, service: false };
+    let cells = |kind| Trials { kind, cells: true };
     let sites = ["site_down", "site_cut", "site_silent", "site_empty", "site_put_back"];
     hold(
         cells(Kind::Honest),
@@ -99,37 +85,26 @@ fn they_hold_in_cells_on_the_other_kinds_of_seed() {
     for kind in
         [Kind::Disks, Kind::Moves, Kind::Edits, Kind::Repairs, Kind::Snapshots, Kind::Releases]
     {
-        hold(Trials { kind, cells: true, service: false }, 0..2, &["audited_answers"]);
+        hold(Trials { kind, cells: true }, 0..2, &["audited_answers"]);
     }
 }
 
 #[test]
 fn they_hold_in_cells_on_the_long_kinds_of_seed() {
     for kind in [Kind::People, Kind::Consent, Kind::Months] {
-        hold(Trials { kind, cells: true, service: false }, 0..1, &["audited_answers"]);
+        hold(Trials { kind, cells: true }, 0..1, &["audited_answers"]);
     }
 }
 
 #[test]
 fn a_cell_keeps_each_phones_budget_of_pushes() {
-    let trials = Trials { kind: Kind::Pushes, cells: true, service: false };
+    let trials = Trials { kind: Kind::Pushes, cells: true };
     hold(trials, 33..40, &["pushed_again", "site_down", "site_put_back", "clock"]);
 }
 
 #[test]
 fn a_cell_deletes_the_objects_that_it_has_condemned() {
     hold_in_cells(Kind::Buckets, 2..11);
-}
-
-#[test]
-fn they_hold_on_a_service_whose_sites_and_cells_fail() {
-    let moves = ["acked", "recovered", "site_down", "site_cut", "answer_lost", "primary_replaced"];
-    hold(Trials { kind: Kind::Honest, cells: false, service: true }, 0..40, &moves);
-    hold(
-        Trials { kind: Kind::Narrow, cells: false, service: true },
-        0..10,
-        &["cell_hangs", "partition_moved"],
-    );
 }
 
 #[test]
@@ -172,13 +147,13 @@ fn nothing_goes_without_consent_or_a_second_yes() {
 #[test]
 fn the_story_of_consent_ends_though_the_storm_left_calls_open() {
     for seed in [28, 12_000_044] {
-        hold(Trials { kind: Kind::Consent, cells: false, service: true }, seed..seed + 1, &[]);
+        hold(Trials { kind: Kind::Consent, cells: true }, seed..seed + 1, &[]);
     }
 }
 
 #[test]
 fn a_replaced_value_goes_after_the_guardians_second_yeses() {
-    hold(Trials { kind: Kind::Consent, cells: false, service: true }, 69..70, &[]);
+    hold(Trials { kind: Kind::Consent, cells: true }, 69..70, &[]);
 }
 
 #[test]
@@ -245,5 +220,5 @@ fn hold(kind: impl Into<Trials> + Copy, seeds: Range<u64>, moves: &[&str]) {
 
 /// Stops at the first seed that fails. The others are for when a change to the protocol has changed what that one does.
 fn hold_in_cells(kind: Kind, seeds: Range<u64>) {
-    seeds.for_each(|seed| hold(Trials { kind, cells: true, service: false }, seed..seed + 1, &[]));
+    seeds.for_each(|seed| hold(Trials { kind, cells: true }, seed..seed + 1, &[]));
 }

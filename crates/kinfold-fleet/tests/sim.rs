@@ -28,9 +28,9 @@ fn change_then_recover() {
 }
 
 #[test]
-fn the_scripts_play_on_a_service() {
+fn the_scripts_play_in_two_cells() {
     for name in ["never-together", "two-recoveries", "change-then-recover"] {
-        check_on(name, Relaying { cells: Some(2), postgres: true, ..Relaying::new(6) }, true);
+        check_on(name, Relaying { cells: Some(2), ..Relaying::new(6) }, true);
     }
 }
 

@@ -40,7 +40,6 @@ mod relay;
 mod relay_list;
 mod secrets;
 #[cfg(feature = "relay")]
-pub mod service;
 pub mod store;
 pub mod vault;
 
@@ -64,7 +63,6 @@ pub use relay::{
 };
 pub use relay_list::{RELAYS_MAX, RelayList};
 #[cfg(feature = "relay")]
-pub use service::ServiceOptions;
 
 /// Runs the manual's Rust example.
 #[cfg(doctest)]

@@ -7,7 +7,7 @@ head -c 2000000 /dev/urandom >photo; put a IMG_1.jpg --file photo; rounds 2 a $G
 k a apply --file wedding.jpg photo --delete IMG_1.jpg --expect wedding.jpg none >/dev/null || die apply
 put a later note
 metered=--metered; name=IMG_1.jpg                                           # the trigger
-[ $CONTROL = 1 ] && metered= name=wedding.jpg
+[ $CONTROL = 1 ] && metered='' name=wedding.jpg
 "$K" --home a serve $metered >/dev/null 2>&1 & SERVER=$!
 for _ in $(seq 20); do wake $G; [ "$(state a later)" = acknowledged ] && break; done
 [ $CONTROL = 1 ] && { rounds 2 $G; k a wait >/dev/null; }

@@ -18,7 +18,6 @@ use itertools::Itertools;
 use kinfold::Contact;
 use kinfold::cells::{Description, LocalRelay};
 use kinfold_fleet::ports::Ports;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 pub use self::sample::{compare_folders, write_sample};
@@ -30,8 +29,6 @@ pub const OWNER: &str = "ann";
 pub const GUARDIANS: [&str; 5] = ["bob", "cy", "di", "ed", "flo"];
 /// The description of a service of cells, whose relays are the cluster's.
 pub const DESCRIPTION: &str = "service.toml";
-/// The name of the process that runs the three sites of a service on PostgreSQL.
-const SERVICE: &str = "service";
 /// How long any step may take before it counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -79,13 +76,6 @@ impl Cluster {
         description.save(&self.dir.join(DESCRIPTION))?;
         self.use_service(Contact { key: description.init(&self.dir)?.service(), address });
         self.relays().iter().try_for_each(|name| self.start(name))
-    }
-
-    /// Starts a service on PostgreSQL, and uses it.
-    fn add_service(&mut self, cells: u8, relays: u8) -> Result<()> {
-        let path = self.service_arguments();
-        fs::write(&path, format!("--cells={cells} --relays={relays}\n")).at(&path)?;
-        self.start(SERVICE)
     }
 
     /// Sets up `relays` relays, and [`OWNER`] with further `devices` and the [`GUARDIANS`].
@@ -216,18 +206,10 @@ impl Cluster {
         let mut command = self.command(name);
         match self.relay_config(name) {
             config if config.exists() => command.arg("relay").arg("--config").arg(config),
-            _ if name == SERVICE => {
-                let arguments = fs::read_to_string(self.service_arguments()).about(name)?;
-                command
-                    .args(["fleet", "sites"])
-                    .arg(self.home(name))
-                    .args(arguments.split_whitespace())
-            }
             _ => command.arg("serve"),
         };
         let log = self.dir.join(format!("{name}.log"));
         command.stderr(File::options().create(true).append(true).open(&log).at(&log)?);
-        let logged_before = log.metadata().at(&log)?.len() as usize;
         let pid_file = match self.lifetime {
             Lifetime::Attached => {
                 command.arg("--until-stdin-ends").stdin(Stdio::piped());
@@ -243,14 +225,10 @@ impl Cluster {
         let (pid, stdout) = (child.id(), child.stdout.take());
         self.running.insert(name.into(), child);
         pid_file.map(|mut file| writeln!(file, "{pid}")).transpose()?;
-        let Some(ready) = stdout.and_then(|stdout| BufReader::new(stdout).lines().next()) else {
+        if stdout.and_then(|stdout| BufReader::new(stdout).lines().next()).is_none() {
             let log = fs::read_to_string(&log).at(&log)?;
-            let why = if name == SERVICE { log.get(logged_before..) } else { log.lines().last() };
-            let why = why.map_or("it said nothing", str::trim);
+            let why = log.lines().last().map_or("it said nothing", str::trim);
             return Err(Kind::Failed.because(format!("{name} did not start: {why}")));
-        };
-        if name == SERVICE {
-            self.use_service(ready?);
         }
         Ok(())
     }
@@ -263,9 +241,7 @@ impl Cluster {
     /// Kills the process of a phone or relay with `SIGKILL`, if it has one.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         if let Some(mut child) = self.running.remove(name) {
-            // Asked to stop, a service waits until its servers have let go of their folders.
-            let signal = if name == SERVICE { Signal::TERM } else { Signal::KILL };
-            kill_process(Pid::from_child(&child), signal).map_err(std::io::Error::from)?;
+            child.kill()?;
             child.wait()?;
         }
         Ok(())
@@ -309,10 +285,6 @@ impl Cluster {
     pub fn contact(&self, relay: &str) -> Result<String> {
         let config = format!("--config={}", self.relay_config(relay).display());
         Ok(text(&self.run(relay, &["relay", "--contact", &config])?["contact"]))
-    }
-
-    fn service_arguments(&self) -> PathBuf {
-        self.dir.join("service.arguments")
     }
 
     fn relay_config(&self, name: &str) -> PathBuf {

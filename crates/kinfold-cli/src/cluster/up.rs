@@ -8,11 +8,10 @@ use std::path::{Path, PathBuf};
 
 use kinfold::cells::Operator;
 use kinfold_fleet::relaying::CELLS_MAX;
-use kinfold_fleet::sites::Server;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{Cluster, DESCRIPTION, GUARDIANS, Lifetime, OWNER, SERVICE};
+use super::{Cluster, DESCRIPTION, GUARDIANS, Lifetime, OWNER};
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted};
@@ -22,6 +21,8 @@ use crate::stop;
 const PIDS: &str = "kinfold-pids";
 /// This file is there from before a new cluster's first process until the cluster is whole.
 const UNFINISHED: &str = "kinfold-unfinished";
+/// Up to 0.9.0, `--cells` left this file.
+const OLD_SERVICE: &str = "service.arguments";
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -34,9 +35,6 @@ pub struct Up {
     /// Make a new cluster's relays one service of this many cells, each with a relay in all three sites
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=CELLS_MAX))]
     cells: Option<u8>,
-    /// Keep the cells in PostgreSQL. That needs Patroni, etcd and SeaweedFS too, and says how to install them
-    #[arg(long, requires = "cells")]
-    postgres: bool,
 }
 
 impl Up {
@@ -48,11 +46,7 @@ impl Up {
         let Some(cells) = self.cells else {
             return cluster.found(self.relays.unwrap_or(2).into(), &[]);
         };
-        let relays = self.relays.unwrap_or(3);
-        match self.postgres {
-            true => cluster.add_service(cells, relays)?,
-            false => cluster.add_cells(cells.into(), relays.into())?,
-        }
+        cluster.add_cells(cells.into(), self.relays.unwrap_or(3).into())?;
         cluster.found(0, &[])
     }
 
@@ -69,13 +63,17 @@ impl Up {
             let why = "an earlier `up` did not finish; remove what it left with `down --delete`";
             return Err(Kind::Refused.because(why)).at(&self.dir);
         } else if self.dir.join(PIDS).is_dir() {
-            let service = cluster.service_arguments().exists().then(|| SERVICE.into());
-            if self.cells.is_some() && service.is_none() && !description.exists() {
+            if self.dir.join(OLD_SERVICE).exists() {
+                let why = "0.8.0 or 0.9.0 made this cluster on PostgreSQL; start it with that \
+                           release, or remove it with `down --delete`";
+                return Err(Kind::Refused.because(why)).at(&self.dir);
+            }
+            if self.cells.is_some() && !description.exists() {
                 let why = "this cluster was made without `--cells`; give a service another folder";
                 return Err(Kind::Refused.because(why)).at(&self.dir);
             }
             let phones = GUARDIANS.into_iter().chain([OWNER]).map(String::from);
-            for name in cluster.relays().into_iter().chain(service).chain(phones) {
+            for name in cluster.relays().into_iter().chain(phones) {
                 if cluster.home(&name).exists() && running(&pid_path(&self.dir, &name))?.is_none() {
                     cluster.start(&name)?;
                 }
@@ -100,15 +98,9 @@ impl Up {
             fs::remove_file(&unfinished).at(&unfinished)?;
         }
         stop::check()?;
-        let (service, owner) = (cluster.home(SERVICE), self.dir.join(OWNER));
-        let count = |nth: fn(usize) -> Server| {
-            (0..).take_while(|&index| service.join(nth(index).to_string()).exists()).count()
-        };
-        let cells = match description.exists().then(|| Operator::load(&description)) {
-            Some(operator) => operator?.map_or(0, |it| it.layout().cells().len()),
-            None => count(|cell| Server::Copy { cell, site: 0 }),
-        };
-        let relays = cluster.relays().len() + count(Server::Relay);
+        let (relays, owner) = (cluster.relays().len(), self.dir.join(OWNER));
+        let operator = description.exists().then(|| Operator::load(&description)).transpose()?;
+        let cells = operator.flatten().map_or(0, |it| it.layout().cells().len());
         let mut servers = counted(relays, "relay");
         if cells > 0 {
             servers = format!("three sites with {} and {servers}", counted(cells, "cell"));

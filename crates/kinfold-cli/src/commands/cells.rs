@@ -19,6 +19,8 @@ use crate::output::{Report, counted};
 
 pub fn init(path: &Path, lost: &[String], globals: &Globals) -> Result<Report> {
     if !Description::is_in(path)? {
+        // Settings that name a database have a refusal of their own.
+        kinfold::RelayOptions::load(path)?;
         let why = "these are a relay's settings, and `init` takes the service's description";
         return Err(Kind::Invalid.because(why)).at(path);
     }
@@ -77,16 +79,7 @@ pub async fn backup(operator: &Operator, file: &Path, globals: &Globals) -> Resu
         .line(format!("Wrote {bytes} bytes to {}, with {count}.", file.display())))
 }
 
-pub async fn restore(
-    mut operator: Operator,
-    (file, lost): (&Path, &[String]),
-    globals: &Globals,
-) -> Result<Report> {
-    if !lost.is_empty() {
-        let why =
-            "first replace the lost relays with `kinfold service init --lost`, and then restore";
-        return Err(Kind::Invalid.because(why));
-    }
+pub async fn restore(mut operator: Operator, file: &Path, globals: &Globals) -> Result<Report> {
     let Restored { backup, generation, incomplete } =
         operator.restore(file, progress(globals)).await?;
     let mailboxes = backup.tally.mailboxes;

@@ -34,18 +34,10 @@ fn a_line_that_the_relays_cannot_play_exits_2_before_the_run() {
     let dir = TempDir::new().unwrap();
     let steps = "{\"at\": 1, \"do\": \"cells\", \"count\": 2}\n{\"at\": 2, \"do\": \"end\"}";
     let script = write_script(&dir, steps);
-    for (relays, why) in [
-        (&["3"][..], "line 8: 2 cells need `--relays 6`\n"),
-        (
-            &["6", "--postgres"],
-            "line 8: a fleet on PostgreSQL cannot change the number of cells, here from 1 to 2\n",
-        ),
-    ] {
-        let mut run = fleet_run(&script, dir.path());
-        let output = run.args(["--cells", "1", "--relays"]).args(relays).output().unwrap();
-        assert_eq!((output.status.code(), &output.stderr[..]), (Some(2), why.as_bytes()));
-        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
-    }
+    let output = fleet_run(&script, dir.path()).args(["--cells", "1"]).output().unwrap();
+    let why = "line 8: 2 cells need `--relays 6`\n";
+    assert_eq!((output.status.code(), &output.stderr[..]), (Some(2), why.as_bytes()));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Hands for Rig {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn a_cell_outlasts_the_loss_of_all_objects_and_erases_those_of_a_deleted_identity() {
     let rig = cell();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -86,7 +86,7 @@ fn a_cell_outlasts_the_loss_of_all_objects_and_erases_those_of_a_deleted_identit
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn a_photo_goes_up_once_and_notes_go_on_while_the_bucket_fails() {
     let rig = cell();
     let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
@@ -110,7 +110,7 @@ fn a_photo_goes_up_once_and_notes_go_on_while_the_bucket_fails() {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn a_bucket_that_keeps_versions_is_given_no_value() {
     let rig = cell();
     let (s3, script) = (rig.layout().bucket, rig.dir.path().join("versioning"));
@@ -135,19 +135,19 @@ fn a_bucket_that_keeps_versions_is_given_no_value() {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn a_twin_names_a_wrong_bucket_and_marks_none() {
     let rig = cell();
     Witness::through(&rig, &[0]).upload("photo", PHOTO_BYTES);
     rig.stop_relay(0).unwrap();
-    let mut options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    let mut options = RelayOptions::load(&rig.relay_settings(0)).unwrap();
     let unmounted = rig.dir.path().join("unmounted");
     options.bucket = Some(BucketOptions { folder: Some(unmounted.clone()), ..Default::default() });
     let started = tokio::runtime::Runtime::new().unwrap().block_on(Relay::start(options)).map(drop);
     assert!(started.as_ref().is_err_and(|it| it.to_string().contains("no marker")), "{started:?}");
     assert_eq!(fs::read_dir(unmounted).unwrap().count(), 0);
 
-    let (sound, folder) = (rig.relay_settings(0).unwrap(), rig.folder(Server::Relay(0)));
+    let (sound, folder) = (rig.relay_settings(0), rig.folder(Server::Relay(0)));
     fs::write(folder.join("wrong"), "AWS_ACCESS_KEY_ID=kinfold\nAWS_SECRET_ACCESS_KEY=hunter2")
         .unwrap();
     let untrusted = serve_untrusted_tls();
@@ -198,7 +198,7 @@ impl Drop for Rclone {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 async fn photos_go_through_rclone_and_outlast_an_outage_and_a_loss() {
     let mut cluster = Cluster::start(0).await;
     let [served, keys, log] = ["served", "keys", "rclone.log"].map(|it| cluster.home(it));

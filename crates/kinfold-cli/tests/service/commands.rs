@@ -1,4 +1,4 @@
-//! `up`, `fleet run` and `fleet machine` with `--cells`, as people run them.
+//! `fleet sites`, `fleet run` and `fleet machine` with `--cells`, as people run them.
 
 use std::path::Path;
 use std::process::Command;
@@ -17,37 +17,14 @@ use crate::support::{PROGRAM, ROOT, check_history, output};
 fn a_missing_program_is_named_with_the_way_to_install_it() {
     let dir = tempfile::tempdir().unwrap();
     let failed =
-        kinfold(dir.path(), "up local --cells 1 --postgres").env("PATH", "").output().unwrap();
+        kinfold(dir.path(), "fleet sites local --bucket").env("PATH", "").output().unwrap();
     let said = String::from_utf8(failed.stderr).unwrap();
-    assert!(said.contains("not found on PATH: postgres") && said.contains("micromamba create"));
+    assert!(said.contains("not found on PATH: weed") && said.contains("micromamba create"));
     assert!(!failed.status.success() && !dir.path().join("local").exists());
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
-fn up_starts_three_sites_and_down_ends_them() {
-    struct Running<'a>(&'a Path);
-    impl Drop for Running<'_> {
-        fn drop(&mut self) {
-            let _ = kinfold(self.0, "down local").output();
-        }
-    }
-    let dir = tempfile::tempdir().unwrap();
-    let (_running, run) = (Running(dir.path()), |line| output(&mut kinfold(dir.path(), line)));
-    assert!(run("up local --cells 1 --postgres").contains("three sites with 1 cell and 3 relays"));
-    run("--home local/ann put note hello --wait --timeout 240");
-    run("down local");
-    assert_eq!(processes_in(dir.path()), 0);
-
-    run("up local");
-    run("fleet site local/service 1 down");
-    run("--home local/ann put other again --wait --timeout 240");
-    run("down local --delete");
-    assert_eq!(processes_in(dir.path()), 0);
-}
-
-#[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
     let (dir, script) = (tempfile::tempdir().unwrap(), Path::new(ROOT).join("scripts/sites.jsonl"));
     let mut run = kinfold(dir.path(), "fleet run --cells 1 --bucket --dir fleet --history out");
@@ -68,7 +45,7 @@ fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
+#[ignore = "needs ./test-buckets"]
 fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site() {
     let dir = tempfile::tempdir().unwrap();
     let (mut fleet, _ports) = local_fleet(dir.path());

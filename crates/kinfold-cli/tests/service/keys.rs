@@ -1,11 +1,14 @@
 //! The operator's keys, and those of old relays, as phones meet them on a service.
 
-use std::fs;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{fs, io, thread};
 
 use kinfold::RelayOptions;
 use kinfold_cli::cluster::{Cluster, GUARDIANS, Lifetime, OWNER, text};
-use kinfold_fleet::sites::Plan;
+use kinfold_fleet::sites::{Plan, Server, State};
 use serde_json::{Value, json};
 
 use crate::support::{PROGRAM, Rig, until};
@@ -14,7 +17,7 @@ const PHOTO_BYTES: usize = 1 << 20;
 
 fn start(relay_settings: Value) -> Rig {
     let relay_settings = serde_json::from_value(relay_settings).unwrap();
-    Rig::start(Plan { bucket: false, relay_settings, ..Plan::new(1, 3) })
+    Rig::start(Plan { relay_settings, ..Plan::of_twins(1, 3) })
 }
 
 fn path(phones: &Cluster, name: &str) -> String {
@@ -49,14 +52,12 @@ fn acknowledge(phones: &Cluster, key: &str) -> u64 {
 }
 
 #[test]
-#[ignore = "needs ./test-service"]
-fn a_journal_needs_a_pass_and_its_guardians_bring_that_to_a_restored_service() {
+fn a_journal_needs_a_pass_and_its_guardians_bring_that_to_a_cell_that_has_lost_all() {
     let dir = tempfile::tempdir().unwrap();
     let mut phones = Cluster::open(Path::new(PROGRAM), dir.path(), Lifetime::Attached).unwrap();
     let [operator, passes, stranger] =
         ["operator", "passes", "stranger"].map(|it| make_key(&phones, it));
     let rig = start(json!({ "operator": operator.1, "pass_key": passes.1 }));
-    rig.operate(&["backup", &path(&phones, "empty")]).unwrap();
     phones.use_service(rig.contact().unwrap());
     phones.add_phone(OWNER).and_then(|()| phones.run(OWNER, &["create"])).unwrap();
     for name in GUARDIANS {
@@ -71,17 +72,18 @@ fn a_journal_needs_a_pass_and_its_guardians_bring_that_to_a_restored_service() {
     let journal = text(&run(&["pass"])["journal"]);
     for (key_file, _) in [stranger, passes] {
         until("a refusal", || is_refused("needs a pass"));
-        assert_eq!(rig.sql(0, "SELECT count(*) FROM kinfold.heads").unwrap(), "0");
+        assert_eq!(rig.total("facts_stored_total"), 0);
         let pass = text(&run(&["pass", "issue", &journal, "--key-file", &key_file])["pass"]);
         run(&["pass", "use", &pass]);
     }
     acknowledge(&phones, "note");
 
-    rig.operate(&["restore", &path(&phones, "empty")]).unwrap();
+    let relays = rig.servers(|it| matches!(it, Server::Relay(_)));
+    rig.empty(&relays).and_then(|()| rig.set(&relays, State::Up)).unwrap();
     catch_up(&phones, &GUARDIANS);
-    assert_eq!(rig.sql(0, "SELECT count(*) FROM kinfold.heads").unwrap(), "1");
+    assert!(rig.total("facts_stored_total") > 0);
 
-    let settings = rig.relay_settings(1).unwrap().display().to_string();
+    let settings = rig.description_file().display().to_string();
     run(&["ban", &journal, "--config", &settings]);
     until("the ban", || is_refused("banned"));
     run(&["ban", &journal, "--lift", "--config", &settings]);
@@ -90,8 +92,25 @@ fn a_journal_needs_a_pass_and_its_guardians_bring_that_to_a_restored_service() {
     acknowledge(&phones, "later");
 }
 
+/// Has an old relay's address lead to `new`, and counts the dials.
+fn point(old: SocketAddr, new: SocketAddr, dials: &Arc<AtomicU64>) {
+    let (listener, dials) = (TcpListener::bind(old).unwrap(), dials.clone());
+    thread::spawn(move || {
+        for phone in listener.incoming().flatten() {
+            dials.fetch_add(1, Relaxed);
+            let Ok(relay) = TcpStream::connect(new) else { continue };
+            for (from, to) in [(&phone, &relay), (&relay, &phone)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || {
+                    io::copy(&mut from, &mut to).ok();
+                    to.shutdown(Shutdown::Write).ok();
+                });
+            }
+        }
+    });
+}
+
 #[test]
-#[ignore = "needs ./test-service"]
 fn phones_go_from_two_old_keys_to_the_services_own_with_no_upload() {
     let dir = tempfile::tempdir().unwrap();
     let mut phones = Cluster::open(Path::new(PROGRAM), dir.path(), Lifetime::Attached).unwrap();
@@ -129,39 +148,19 @@ fn phones_go_from_two_old_keys_to_the_services_own_with_no_upload() {
     let old_key_files = old.each_ref().map(|it| &it.key_file);
     let rig =
         start(json!({ "old_key_files": old_key_files, "operator": operator, "relay_list": list }));
-    let settings = rig.relay_settings(0).unwrap();
-    for ((name, file), old) in relays.iter().zip(&files).zip(&old) {
-        phones
-            .run(
-                OWNER,
-                &[
-                    "service",
-                    "import",
-                    file,
-                    "--config",
-                    settings.to_str().unwrap(),
-                    &named[0],
-                    &named[1],
-                ],
-            )
-            .unwrap();
-        // A relay of the service takes the old address.
-        let options = RelayOptions {
-            listen: old.listen,
-            metrics: None,
-            ..RelayOptions::load(&settings).unwrap()
-        };
-        fs::write(file, toml::to_string(&options).unwrap()).unwrap();
-        phones.start(name).unwrap();
+    let old_dials = Arc::default();
+    for (file, old) in files.iter().zip(&old) {
+        rig.operate(&["import", file, &named[0], &named[1]]).unwrap();
+        point(old.listen, rig.layout().relay(0), &old_dials);
     }
     assert!(acknowledge(&phones, "photo") < PHOTO_BYTES as u64 / 2);
-    assert_eq!(rig.total("tcp_connections_total"), 0);
+    assert_eq!(rig.metric(1, "tcp_connections_total"), 0);
 
     sign(&phones, &[rig.contact().unwrap().to_string()]);
     for name in GUARDIANS.iter().chain(&[OWNER]) {
-        let before = rig.total("tcp_connections_total");
         until("the new list", || {
-            phones.run(name, &["sync"]).ok().filter(|_| rig.total("tcp_connections_total") > before)
+            let before = old_dials.load(Relaxed);
+            phones.run(name, &["sync"]).ok().filter(|_| old_dials.load(Relaxed) == before)
         });
     }
     phones.kill_all().unwrap();

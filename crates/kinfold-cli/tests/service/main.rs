@@ -1,4 +1,4 @@
-//! A service on real processes. The tests that need PostgreSQL are ignored: `./test-service` installs it and runs them.
+//! A service on real processes. The tests that need an S3 server are ignored: `./test-buckets` installs two, and runs them.
 
 #![cfg(test)]
 
@@ -11,16 +11,11 @@ mod cluster;
 mod commands;
 mod crowd;
 mod drill;
-mod failures;
 mod keys;
 mod later_release;
 mod launcher;
 mod layouts;
 mod pushes;
-#[path = "../releases/mod.rs"]
-mod releases;
-mod store;
 mod support;
 mod twins;
-mod upgrades;
 mod witness;

@@ -31,15 +31,6 @@ impl Rig {
         Self { service: service.unwrap(), dir }
     }
 
-    /// Has each swap in a cell take this long, until the function `slow` is dropped.
-    pub fn delay_swaps(&self, cell: usize, seconds: u32) {
-        let sql = format!(
-            "create function slow() returns trigger language plpgsql as 'begin perform pg_sleep({seconds}); return new; end';
-            create trigger slow after update on kinfold.heads execute function slow()"
-        );
-        self.sql(cell, &sql).unwrap();
-    }
-
     /// The sum of a relay's samples whose names begin with `kinfold_` and `name`.
     pub fn metric(&self, relay: usize, name: &str) -> u64 {
         let (all, name) = (self.ask_relay(relay, "metrics").unwrap(), format!("kinfold_{name}"));

@@ -247,11 +247,6 @@ impl Journal {
         self.key(Table::Segment).index(last.branch).number(last.seq)
     }
 
-    /// What the store would have to fetch for a branch's facts from `first` on.
-    pub fn wish_from(&self, rows: &mut Rows, first: Place) -> Option<crate::Wish> {
-        rows.wish(&self.segment_key(first), &self.key(Table::Segment).index(first.branch).end())
-    }
-
     /// Whether every place in `cut` is in a branch.
     pub(super) fn contains(&self, cut: &Cut) -> bool {
         cut.places().all(|Place { branch, seq }| {

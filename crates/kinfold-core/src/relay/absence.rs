@@ -106,12 +106,9 @@ impl Mailboxes {
         now.wall_s.saturating_sub(now.boot.up_ms.saturating_sub(since_ms).div_ceil(1000))
     }
 
-    /// The present run of the journal's store, within which it cannot have been put back.
-    pub(super) fn run(&self, id: JournalId, now: Time) -> u64 {
-        if self.depot.is_shared() {
-            return self.depot.run(id);
-        }
-        self.depot.run(id) ^ self.resumptions(now)
+    /// The present run of the depot, within which it cannot have been put back.
+    pub(super) fn run(&self, now: Time) -> u64 {
+        self.depot.stint().id ^ self.resumptions(now)
     }
 
     /// It changes whenever the relay has stood still for over [`RESUMED_MS`].
@@ -155,11 +152,8 @@ impl Mailboxes {
         }
     }
 
-    /// That of a head of `generation`. Each pause begins a new one, unless other relays have served the store meanwhile.
-    pub(super) fn stint(&self, generation: u64, now: Time) -> Stint {
-        if self.depot.is_shared() {
-            return Stint { folder: generation, id: 0 };
-        }
+    /// The depot's. Each pause begins a new one.
+    pub(super) fn stint(&self, now: Time) -> Stint {
         let mut absences = lock(&self.absences);
         absences.check(now);
         let Stint { folder, id } = self.depot.stint();

@@ -1,11 +1,9 @@
-//! A relay's own disk, as a store of one cell that never loses a swap.
+//! What a relay keeps in its depot besides mailboxes: each phone's seats and record, and a note of its own.
 
+use std::ops::Deref;
 use std::sync::{Arc, Mutex};
 
-use super::{
-    Bin, Cell, Cells, Committed, Depot, Draft, Edit, HeadVersion, Opened, RecordSwap, Stint, Swap,
-    Swapped, Term, lock,
-};
+use super::{Bin, Depot, lock};
 use crate::{DiskError, JournalId, PeerKey, Store};
 
 /// A phone's record is in the bin of its seats, behind the id of any journal.
@@ -23,16 +21,9 @@ pub(super) struct Alone {
     failure: Arc<Mutex<Option<DiskError>>>,
 }
 
-/// It writes straight to the depot, so there is never anything to take.
-struct Direct(Alone, JournalId);
-
 impl Alone {
     pub fn new(depot: Box<dyn Depot>) -> Self {
         Self { depot: depot.into(), phones: Arc::default(), failure: Arc::default() }
-    }
-
-    pub fn disk(&self) -> &dyn Depot {
-        &*self.depot
     }
 
     /// What the relay has noted of the disk itself. It is empty if that is damaged.
@@ -47,9 +38,53 @@ impl Alone {
         self.sync()
     }
 
-    fn opened(&self, id: JournalId, rows: Result<Box<dyn Store>, DiskError>) -> Opened {
-        let (cell, term, version) = Default::default();
-        Opened { cell, term, version, rows, draft: Box::new(Direct(self.clone(), id)) }
+    /// Drops all rows of a mailbox, even damaged ones, and returns empty rows in their place.
+    pub fn emptied(&self, id: JournalId) -> Result<Box<dyn Store>, DiskError> {
+        self.depot.forget(Bin::Mailbox(id)).and_then(|()| self.depot.open(Bin::Mailbox(id)))
+    }
+
+    /// The first `count` journals from `from` on that name `phone` (R15).
+    pub fn seats(
+        &self,
+        phone: PeerKey,
+        from: JournalId,
+        count: usize,
+    ) -> Result<Vec<JournalId>, DiskError> {
+        let rows = self.with_phone(phone, |bin| bin.scan(&from.0, &RECORD_KEY, count))?;
+        Ok(rows.into_iter().filter_map(|(key, _)| key.try_into().ok()).map(JournalId).collect())
+    }
+
+    /// Adds a journal to those, or takes it from them.
+    pub fn seat(&self, id: JournalId, phone: PeerKey, is_seated: bool) -> Result<(), DiskError> {
+        self.with_phone(phone, |bin| match bin.get(&id.0)?.is_some() == is_seated {
+            true => Ok(()),
+            false => set(bin, &id.0, is_seated.then_some(&[])),
+        })
+    }
+
+    /// What is kept about a phone, such as where and how often it was pushed. No bytes stand for no record.
+    pub fn record(&self, phone: PeerKey) -> Result<Vec<u8>, DiskError> {
+        self.with_phone(phone, |bin| bin.get(&RECORD_KEY).map(Option::unwrap_or_default))
+    }
+
+    /// They are durable on return.
+    pub fn set_records(&self, records: &[(PeerKey, Vec<u8>)]) -> Result<(), DiskError> {
+        for (phone, record) in records {
+            let record = Some(&record[..]).filter(|it| !it.is_empty());
+            self.with_phone(*phone, |bin| set(bin, &RECORD_KEY, record))?;
+        }
+        if records.is_empty() { Ok(()) } else { self.sync() }
+    }
+
+    /// The first `count` phones after `last` that have seats or a record.
+    pub fn phones(&self, last: Option<PeerKey>, count: usize) -> Result<Vec<PeerKey>, DiskError> {
+        let mut phones = Vec::new();
+        while phones.len() < count
+            && let Some(next) = self.depot.next_phone(phones.last().copied().or(last))?
+        {
+            phones.push(next);
+        }
+        Ok(phones)
     }
 
     pub fn sync(&self) -> Result<(), DiskError> {
@@ -74,143 +109,18 @@ impl Alone {
     }
 }
 
-impl Cells for Alone {
-    fn is_shared(&self) -> bool {
-        false
-    }
+impl Deref for Alone {
+    type Target = dyn Depot;
 
-    fn cells(&self) -> Vec<Cell> {
-        vec![0]
+    fn deref(&self) -> &Self::Target {
+        &*self.depot
     }
-
-    fn cell_of(&self, _: JournalId) -> Cell {
-        0
-    }
-
-    fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>> {
-        ids.iter().map(|id| Ok(self.opened(*id, self.depot.open(Bin::Mailbox(*id))))).collect()
-    }
-
-    fn open_at_hand(&self, id: JournalId) -> Option<Opened> {
-        Some(self.opened(id, Ok(self.depot.open_at_hand(Bin::Mailbox(id))?)))
-    }
-
-    fn commit(&self, _: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
-        let swapped = swaps.iter().map(|_| Swapped::Won(HeadVersion::default())).collect();
-        self.sync().map(|()| Committed { term: Term::default(), swapped, relays: 1 })
-    }
-
-    fn seats(
-        &self,
-        phone: PeerKey,
-        from: JournalId,
-        count: usize,
-    ) -> Result<Vec<(JournalId, u64)>, DiskError> {
-        let rows = self.with_phone(phone, |bin| bin.scan(&from.0, &RECORD_KEY, count))?;
-        let ids = rows.into_iter().filter_map(|(key, _)| key.try_into().ok());
-        Ok(ids.map(|id| (JournalId(id), 0)).collect())
-    }
-
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
-        phones.iter().map(|phone| Ok((self.with_phone(*phone, record)?, 0))).collect()
-    }
-
-    fn swap_records(&self, swaps: &[RecordSwap]) -> Vec<Result<bool, DiskError>> {
-        let swap = |RecordSwap { phone, from, to }: &RecordSwap| {
-            self.with_phone(*phone, |bin| {
-                if record(bin)? != *from {
-                    return Ok(false);
-                }
-                set(bin, &RECORD_KEY, (!to.is_empty()).then_some(to)).map(|()| true)
-            })
-        };
-        let swapped = Vec::from_iter(swaps.iter().map(swap));
-        let synced = self.sync();
-        swapped.into_iter().map(|has_won| synced.clone().and(has_won)).collect()
-    }
-
-    fn recorded_phones(
-        &self,
-        _: Cell,
-        last: Option<PeerKey>,
-        count: usize,
-    ) -> Result<Vec<PeerKey>, DiskError> {
-        let mut phones = Vec::new();
-        while phones.len() < count
-            && let Some(next) = self.depot.next_phone(phones.last().copied().or(last))?
-        {
-            phones.push(next);
-        }
-        Ok(phones)
-    }
-
-    fn leads(&self, _: Cell) -> bool {
-        true
-    }
-
-    fn stint(&self) -> Stint {
-        self.depot.stint()
-    }
-
-    fn tidy(&self) -> Result<(), DiskError> {
-        self.depot.tidy()
-    }
-
-    fn purge(&self) -> Result<(), DiskError> {
-        self.depot.purge()
-    }
-
-    fn is_full(&self) -> bool {
-        self.depot.is_full()
-    }
-
-    fn next_mailbox(
-        &self,
-        _: &[Cell],
-        id: Option<JournalId>,
-    ) -> Result<Option<JournalId>, DiskError> {
-        self.depot.next_mailbox(id)
-    }
-
-    fn mailbox_count(&self) -> Result<u64, DiskError> {
-        self.depot.mailbox_count()
-    }
-
-    fn held_bytes(&self) -> u64 {
-        self.depot.held_bytes()
-    }
-}
-
-impl Draft for Direct {
-    fn seat(&mut self, phone: PeerKey, is_seated: bool) -> Result<(), DiskError> {
-        let Self(alone, JournalId(key)) = self;
-        alone.with_phone(phone, |bin| match bin.get(key)?.is_some() == is_seated {
-            true => Ok(()),
-            false => set(bin, key, is_seated.then_some(&[])),
-        })
-    }
-
-    fn forget(&mut self) -> Result<Box<dyn Store>, DiskError> {
-        let (depot, bin) = (&self.0.depot, Bin::Mailbox(self.1));
-        depot.forget(bin).and_then(|()| depot.open(bin))
-    }
-
-    fn take(&mut self) -> Option<Edit> {
-        None
-    }
-}
-
-fn record(bin: &mut dyn Store) -> Result<Vec<u8>, DiskError> {
-    bin.get(&RECORD_KEY).map(Option::unwrap_or_default)
 }
 
 fn set(bin: &mut dyn Store, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
-    write(bin, key, value).and_then(|()| bin.commit())
-}
-
-fn write(bin: &mut dyn Store, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
     match value {
-        Some(value) => bin.put(key, value),
-        None => bin.delete(key, &[key, &[0]].concat()),
+        Some(value) => bin.put(key, value)?,
+        None => bin.delete(key, &[key, &[0]].concat())?,
     }
+    bin.commit()
 }

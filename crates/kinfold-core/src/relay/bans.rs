@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockWriteGuard};
 
-use super::checkout::{Outcome, Stake};
 use super::mailbox::Replica;
 use super::slip::Slip;
+use super::stake::{Outcome, Stake};
 use super::{Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 

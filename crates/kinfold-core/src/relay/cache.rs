@@ -38,12 +38,8 @@ impl Cache {
         lock(self.shard(id)).entry(id).or_insert_with(new).clone()
     }
 
-    /// The same, if it is loaded or in use.
-    pub fn find(&self, id: JournalId) -> Option<Shared> {
-        lock(self.shard(id)).get(&id).cloned()
-    }
-
     /// All of those.
+    #[cfg(test)]
     pub fn ids(&self) -> impl Iterator<Item = JournalId> {
         self.shards.iter().flat_map(|shard| Vec::from_iter(lock(shard).keys().copied()))
     }
@@ -94,6 +90,14 @@ impl Cache {
 }
 
 impl Mailboxes {
+    /// Runs `work` on a mailbox that no link need have open.
+    pub(super) fn locked<T>(&self, id: JournalId, work: impl FnOnce(&mut Mailbox) -> T) -> T {
+        let shared = self.cache.mailbox(id);
+        let result = work(&mut lock(&shared));
+        self.cache.release(id, shared);
+        result
+    }
+
     /// Runs `work` on each of these mailboxes that no other thread keeps locked, and returns the rest.
     pub(super) fn for_each_unless_busy<T>(
         &self,
@@ -103,10 +107,7 @@ impl Mailboxes {
         for _ in 0..LOCK_TRIES {
             for (id, item) in std::mem::take(&mut left) {
                 let shared = self.cache.mailbox(id);
-                let done = shared.try_lock().ok().map(|mut mailbox| {
-                    mailbox.drop_if_void(self);
-                    work(id, &item, &mut mailbox)
-                });
+                let done = shared.try_lock().ok().map(|mut it| work(id, &item, &mut it));
                 self.cache.release(id, shared);
                 left.extend(done.transpose()?.is_none().then_some((id, item)));
             }

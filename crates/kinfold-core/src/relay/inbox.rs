@@ -47,8 +47,6 @@ struct State {
     refills: BTreeMap<JournalId, OpenGaps>,
     /// The journals that have had a doubted answer. Only a new answer may say that they have no gap.
     doubted: BTreeSet<JournalId>,
-    /// The mailboxes that another relay has changed, and that the visit is to load.
-    stale: BTreeSet<JournalId>,
     /// The answer to the phone's push token, and whether a mailbox has known the phone as a member.
     registered: Option<(Serial, Option<PushRefusal>)>,
     is_member: bool,
@@ -140,16 +138,6 @@ impl Inbox {
     pub fn evict(&self) {
         lock(&self.0).is_evicted = true;
         self.wake();
-    }
-
-    pub fn note_stale(&self, id: JournalId) {
-        if lock(&self.0).stale.insert(id) {
-            self.wake();
-        }
-    }
-
-    pub fn take_stale(&self) -> BTreeSet<JournalId> {
-        std::mem::take(&mut lock(&self.0).stale)
     }
 
     pub fn wake(&self) {

@@ -63,7 +63,7 @@ struct State {
     overdue_ms: u64,
 }
 
-/// Whether a link has a backlog, whether a service has yet to read its heads, its rank, its phone and its number. The
+/// Whether a link has a backlog, whether a service has yet to read its mailboxes, its rank, its phone and its number. The
 /// least goes first.
 type Position = (bool, bool, DialRank, PeerKey, u64);
 

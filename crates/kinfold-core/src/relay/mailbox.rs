@@ -12,14 +12,13 @@ use std::sync::Arc;
 
 use self::keeping::Effects;
 use self::slipping::InCell;
-use self::telling::Outline;
 pub(super) use self::twinning::{Clearance, Fate, Share, is_sound};
-use super::checkout::{Checkout, Stake, Tick};
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::{Gaps, Term};
 use super::slip::{Openings, Slip};
+use super::stake::{Stake, Tick};
 use super::twins::Passed;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
@@ -48,18 +47,8 @@ pub(super) struct Mailbox {
     pass: Option<Box<Pass>>,
     /// A phone has said, ahead of its genesis, that the journal is not new.
     is_old: bool,
-    /// The head that it last read, also once it is unloaded.
-    checkout: Option<Arc<Checkout>>,
-    /// The stake of its last change that phones can see, and that of the check for the last piece of work.
+    /// The stake of its last change that phones can see.
     changed: Option<Arc<Stake>>,
-    checked: Option<Arc<Stake>>,
-    /// Its head is not the one from which its listeners were answered, and no commit has checked it.
-    is_unchecked: bool,
-    /// Its listeners have yet to be told of a head that another relay has made.
-    is_behind: bool,
-    /// A committed state of which they have been told, and whether they may know of an open gap.
-    told: Outline,
-    has_told_gaps: bool,
     effects: Effects,
     refill: Refill,
     twinning: twinning::Twinning,
@@ -127,8 +116,8 @@ impl Before {
 }
 
 impl Caller<'_> {
-    fn gaps(&self, read: (JournalId, u64), rows: &mut Rows) -> Result<Gaps> {
-        Gaps::load(rows, self.relay, read, self.now)
+    fn gaps(&self, id: JournalId, rows: &mut Rows) -> Result<Gaps> {
+        Gaps::load(rows, self.relay, id, self.now)
     }
 
     fn send_full(&mut self, id: JournalId, is_final: bool) {
@@ -145,19 +134,13 @@ impl Mailbox {
         Self { id, ..Self::default() }
     }
 
-    /// Its id, and the generation of the store from which it was read.
-    pub fn as_read(&self) -> Result<(JournalId, u64)> {
-        Ok((self.id, self.checkout()?.generation))
-    }
-
     pub fn has_listeners(&self) -> bool {
         !self.listeners.is_empty()
     }
 
     /// Takes the messages of one frame.
     pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
-        self.with(caller.relay, caller.now, |mailbox, replica| {
-            mailbox.effects.needs_check = true;
+        self.with(caller.relay, |mailbox, replica| {
             mailbox.effects.shows = true;
             // Saves that come ahead of a question could make up the version that it brings.
             if let [_, .., Message::Ask(ask)] = &messages[..]
@@ -206,10 +189,10 @@ impl Mailbox {
 
     /// Writes the next page of the backlog of `caller`, unless it has since lost its access.
     pub fn send_page(&mut self, caller: &mut Caller, blocking: Blocking) -> Result<bool> {
-        self.with(caller.relay, caller.now, |mailbox, Replica { journal, rows, .. }| {
+        self.with(caller.relay, |mailbox, Replica { journal, rows, .. }| {
             mailbox.effects.shows = true;
             let lacks_cover = caller.relay.twins.is_some() && mailbox.lacks_cover();
-            if lacks_cover || mailbox.is_unchecked || mailbox.stake().is_some() {
+            if lacks_cover || mailbox.stake().is_some() {
                 caller.session.set_aside();
             }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;
@@ -257,7 +240,7 @@ impl Mailbox {
         now: Time,
     ) -> Result<()> {
         if let Some(waking) = relay.waking.get()
-            && let Some(needs) = waking.note_unplanned(replica, (relay, now))?
+            && let Some(needs) = waking.note_unplanned(replica, now)?
         {
             self.effects.posts.push(needs);
         }
@@ -329,7 +312,7 @@ impl Mailbox {
         self.show_gaps((journal, rows), caller, ask.seen)?;
         if access > Access::None {
             self.ask_for_words((journal, rows), caller)?;
-            let term = Term::of(rows, relay.run(self.id, now))?;
+            let term = Term::of(rows, relay.run(now))?;
             self.listener(journal, rows, caller)?.answered = Some(term);
             if ask.claim.as_ref().is_some_and(|it| it.generation == LOOK_UP_GENERATION) {
                 self.tell_look_up((journal, rows), caller)?;
@@ -370,14 +353,7 @@ impl Mailbox {
         if let Some(cell) = InCell::of(caller.relay, caller.now) {
             return self.show_slip((journal, rows), (cell, caller), seen);
         }
-        let (mut gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
-        if is_member
-            && caller.relay.depot.is_shared()
-            && journal.has_waiting_request(rows)?
-            && gaps.note_attended((self.id, rows), caller.relay, caller.now)?
-        {
-            self.await_commit();
-        }
+        let (gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
         if is_member && seen != Some(gaps.stamp()) {
             let phone = caller.session.peer;
             caller.relay.note((self.id, rows), caller.now, |rows| gaps.note_given(rows, phone))?;
@@ -391,7 +367,6 @@ impl Mailbox {
         let gaps = caller.relay.under_key(caller.session.old_key, gaps);
         let gaps = caller.with_doubt(self.id, gaps);
         if gaps != Default::default() {
-            self.has_told_gaps = true;
             caller.session.send(self.id, &Message::Refilling(gaps));
         }
     }
@@ -403,7 +378,7 @@ impl Mailbox {
         caller: &Caller,
         seen: Option<Stamp>,
     ) -> Result<(Gaps, bool)> {
-        let mut gaps = caller.gaps(self.as_read()?, rows)?;
+        let mut gaps = caller.gaps(self.id, rows)?;
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
         let is_news = is_member
             && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
@@ -446,7 +421,7 @@ impl Mailbox {
         if has_missed && let Some(cell) = InCell::of(caller.relay, caller.now) {
             self.note_missing(rows, (cell, caller), Gap::Missed)?;
         } else if has_missed {
-            let mut gaps = caller.gaps(self.as_read()?, rows)?;
+            let mut gaps = caller.gaps(self.id, rows)?;
             gaps.begin(rows, Gap::Missed, caller.now)?;
             self.tell_of(gaps.to_tell());
             self.await_commit();
@@ -456,7 +431,6 @@ impl Mailbox {
 
     fn tell_of(&mut self, gaps: OpenGaps) {
         let id = self.id;
-        self.has_told_gaps = true;
         for Listener { inbox, .. } in &self.listeners {
             self.effects.post(inbox, true, move |it, _| it.note_refill(id, gaps));
         }
@@ -474,9 +448,9 @@ impl Mailbox {
         if let Some(cell) = InCell::of(caller.relay, caller.now) {
             return self.note_filled_in_cell((journal, rows), (cell, caller), witness);
         }
-        let mut gaps = caller.gaps(self.as_read()?, rows)?;
+        let mut gaps = caller.gaps(self.id, rows)?;
         // A link can outlast a restore, and what the phone was level with is then gone.
-        let term = Term::of(rows, caller.relay.run(self.id, caller.now))?;
+        let term = Term::of(rows, caller.relay.run(caller.now))?;
         if self.listener(journal, rows, caller)?.answered != Some(term) {
             caller.inbox.prompt(self.id, Prompt::Compare);
             return Ok(());
@@ -491,7 +465,7 @@ impl Mailbox {
             && gaps.to_tell().worst.is_none()
             && journal.has_waiting_request(rows)?
         {
-            Gaps::count_version(rows, caller.relay, self.id, caller.now)?;
+            Gaps::count_version(rows, caller.relay, caller.now)?;
             self.await_commit();
         }
         // A crash is downtime again, so what closes only that need not wait for the disk.
@@ -547,7 +521,7 @@ impl Mailbox {
         }
         if taken.has_stored || taken.has_stored_facts {
             if relay.twins.is_none() {
-                Gaps::count_version(rows, relay, self.id, now)?;
+                Gaps::count_version(rows, relay, now)?;
             }
             // Before it lets go of the facts that tell.
             self.check_missed((journal, rows), caller, &[])?;
@@ -585,12 +559,10 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {
-            let needs =
-                waking.note_news((journal, rows), &settled, caller.session.peer, (relay, now))?;
+            let needs = waking.note_news((journal, rows), &settled, caller.session.peer, now)?;
             self.effects.is_urgent |= needs.is_some();
             self.effects.posts.extend(needs);
         }
-        self.effects.posts.extend(relay.time_news((journal, rows), now)?);
         self.follow_news((journal, rows), before, (relay, Some(caller)), now)?;
         if journal.root.chain > chain && chain > 0 {
             self.ask_for_words((journal, rows), caller)?;
@@ -611,7 +583,7 @@ impl Mailbox {
             return self.found_in_cell(rows, (cell, caller));
         }
         self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
-        let mut gaps = Gaps::found(rows, relay, self.as_read()?, now)?;
+        let mut gaps = Gaps::found(rows, relay, self.id, now)?;
         if self.is_old {
             gaps.begin_anew(rows, now)?;
             self.tell_of(gaps.to_tell());
@@ -628,6 +600,7 @@ impl Mailbox {
         now: Time,
     ) -> Result<()> {
         Arrivals::note(journal, rows, now.wall_s)?;
+        relay.time_news((journal, rows), now)?;
         let proposed = (journal.root.chain > before.chain).then_some(before.proposed);
         self.announce((journal, rows), (relay, caller.as_deref_mut()), proposed, now)?;
         match InCell::of(relay, now) {
@@ -664,13 +637,13 @@ impl Mailbox {
             caller.iter_mut().for_each(|caller| caller.counters.count(news));
             let named = named_phones(journal, rows, news)?;
             proposed.iter_mut().for_each(|proposed| proposed.extend(&named));
-            self.seat(rows, named, true)?;
+            relay.seat((self.id, rows), named, true)?;
             let unnamed = unnamed_phones(journal, rows, news)?;
-            self.seat(rows, unnamed, false)?;
+            relay.seat((self.id, rows), unnamed, false)?;
         }
         for phone in proposed.into_iter().flatten() {
             if seatings_of(journal, rows, phone)?.is_none() {
-                self.seat(rows, [phone], false)?;
+                relay.seat((self.id, rows), [phone], false)?;
             }
         }
         let may_change_access = news.iter().any(News::may_change_access);

@@ -5,12 +5,9 @@
 //! promise, it may be forgotten, and phones refill it.
 
 mod absence;
-mod ahead;
 mod alone;
 mod bans;
 mod cache;
-mod cells;
-mod checkout;
 mod commits;
 mod copies;
 mod depot;
@@ -23,7 +20,6 @@ mod inbox;
 mod line;
 mod mailbox;
 mod members;
-mod news;
 mod node;
 mod notes;
 mod objects;
@@ -34,11 +30,11 @@ mod quorum_waits;
 mod refill;
 mod seats;
 mod slip;
+mod stake;
 mod sweep;
 #[cfg(test)]
 mod tests;
 mod twins;
-mod uncommitted;
 mod upgrade;
 mod visit;
 
@@ -47,13 +43,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use self::alone::Alone;
 pub use self::bans::BanOrder;
-pub use self::cells::{
-    CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap,
-    Swapped, Term,
-};
-pub use self::checkout::Outcome as SwapOutcome;
-use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
 pub use self::forwarding::{
     Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
@@ -78,19 +69,24 @@ pub use self::twins::{
 pub use self::visit::{Blocking, Visit};
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
-use crate::{Counters, DialRank, DiskError, JournalId, PeerKey, Result, Time};
+use crate::{Counters, DialRank, JournalId, PeerKey, Result, Time};
 
 /// How often a relay is tended. Writes that no phone waits for are synced only then.
 pub const TEND_MS: u64 = 1_000;
+/// No phone waits for a round or for another relay for longer.
+pub const CELL_WAIT_MS: u64 = 2_000;
 /// How many links it looks at, in turn, to find an idle one.
 const SWEEP_LINKS: usize = 32;
+
+/// A cell's number.
+pub type Cell = u16;
 
 /// All mailboxes of one relay.
 ///
 /// After an [`Error::Disk`](crate::Error::Disk), drop it with its visits and open it again.
 pub struct Mailboxes {
     limits: Limits,
-    pub(crate) depot: Box<dyn Cells>,
+    depot: Alone,
     gate: Arc<Gate>,
     line: Arc<line::Line>,
     cache: cache::Cache,
@@ -101,8 +97,6 @@ pub struct Mailboxes {
     commits: commits::Commits,
     /// Unless it is no relay of a cell.
     twins: Option<twins::Twins>,
-    uncommitted: uncommitted::Uncommitted,
-    hearsay: Mutex<news::Hearsay>,
     noted: Mutex<notes::Noted>,
     ticks: AtomicU64,
     /// Mailboxes that were locked when one of their links ended, and so still list it.
@@ -127,14 +121,15 @@ struct Visits {
 }
 
 impl Mailboxes {
-    /// Mailboxes on the relay's own disk. The bounds are those of [`on`](Self::on).
+    /// The mailboxes of a lone relay. `cache_bytes` bounds the rows that those in memory keep there. A new wake waits
+    /// while `places` links are being worked for.
     pub fn new(
         depot: Box<dyn Depot>,
         limits: Limits,
         cache_bytes: usize,
         places: usize,
     ) -> Arc<Self> {
-        Self::on(Box::new(alone::Alone::new(depot)), limits, cache_bytes, places)
+        Arc::new(Self::of(Alone::new(depot), None, limits, cache_bytes, places))
     }
 
     /// The same for one relay of a cell. Give it a [`TwinLink`] for each connection to a twin.
@@ -145,24 +140,13 @@ impl Mailboxes {
         places: usize,
         membership: Membership,
     ) -> Arc<Self> {
-        let depot = alone::Alone::new(depot);
+        let depot = Alone::new(depot);
         let twins = Some(twins::Twins::new(membership, depot.clone()));
-        Arc::new(Self::of(Box::new(depot), twins, limits, cache_bytes, places))
-    }
-
-    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
-    /// `places` links are being worked for.
-    pub fn on(
-        depot: Box<dyn Cells>,
-        limits: Limits,
-        cache_bytes: usize,
-        places: usize,
-    ) -> Arc<Self> {
-        Arc::new(Self::of(depot, None, limits, cache_bytes, places))
+        Arc::new(Self::of(depot, twins, limits, cache_bytes, places))
     }
 
     fn of(
-        depot: Box<dyn Cells>,
+        depot: Alone,
         twins: Option<twins::Twins>,
         limits: Limits,
         cache_bytes: usize,
@@ -170,7 +154,7 @@ impl Mailboxes {
     ) -> Self {
         let gate = Arc::new(Gate::new(&limits));
         Self {
-            line: line::Line::new(gate.clone(), places, depot.is_shared() || twins.is_some()),
+            line: line::Line::new(gate.clone(), places, twins.is_some()),
             gate,
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
@@ -181,8 +165,6 @@ impl Mailboxes {
             sweep: Default::default(),
             commits: Default::default(),
             twins,
-            uncommitted: Default::default(),
-            hearsay: Default::default(),
             noted: Default::default(),
             ticks: Default::default(),
             deserted: Default::default(),
@@ -219,13 +201,11 @@ impl Mailboxes {
         if self.is_cut_off(now) {
             lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
         }
-        self.hear(&[]);
-        self.recheck(now);
         self.save_notes(now.monotonic_ms, now)?;
-        unless_passing(self.sweep(now))?;
+        self.sweep(now)?;
         self.tend_objects(now);
-        self.tend_cells(now)?;
-        unless_passing(self.commits.watch(self.depot.tidy().map_err(Into::into))).map(drop)
+        self.sync(now)?;
+        self.commits.watch(self.depot.tidy().map_err(Into::into))
     }
 
     /// The last tending, for a clean shutdown.
@@ -275,31 +255,26 @@ impl Mailboxes {
         self.forget_if(id, now, |_, _| Ok(true)).map(drop)
     }
 
-    /// Whether this relay sweeps the cell of journal `id`, and has its other duties.
+    /// Whether this relay's cell, if it has one, holds the partition of journal `id`.
     pub fn leads(&self, id: JournalId) -> bool {
-        let is_held = |it: Membership| it.layout.cell_of(&id.0) == it.cell;
-        self.depot.leads(self.depot.cell_of(id)) && self.membership().is_none_or(is_held)
-    }
-
-    pub(crate) fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {
-        self.depot.open(&[id]).pop().unwrap_or(Err(DiskError::Replaced))
+        self.membership().is_none_or(|it| it.layout.cell_of(&id.0) == it.cell)
     }
 
     /// Whether no other relay serves these mailboxes.
     fn is_alone(&self) -> bool {
-        self.twins.is_none() && !self.depot.is_shared()
+        self.twins.is_none()
     }
 
     /// Whether it has lost touch with the other sites, so that its phones should try another address.
     fn is_cut_off(&self, now: Time) -> bool {
-        self.depot.is_cut_off() || self.twins.as_ref().is_some_and(|twins| twins.is_cut_off(now))
+        self.twins.as_ref().is_some_and(|twins| twins.is_cut_off(now))
     }
 
     fn is_leaving(&self) -> bool {
         self.is_leaving.load(Relaxed)
     }
 
-    fn tick(&self) -> checkout::Tick {
+    fn tick(&self) -> stake::Tick {
         self.ticks.fetch_add(1, SeqCst) + 1
     }
 
@@ -312,7 +287,7 @@ impl Mailboxes {
 
     /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
     fn used_bytes(&self) -> u64 {
-        let held_bytes = self.depot.held_bytes() + self.uncommitted.bytes();
+        let held_bytes = self.depot.held_bytes();
         if self.lacks_disk_room() {
             held_bytes.max(self.limits.total_bytes_max)
         } else {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
-use super::commits::Round;
+use super::commits::Joined;
 use super::forwarding::{Exchange, LegEvent};
 use super::mailbox::Replica;
 use super::{
-    Blocking, CELL_WAIT_MS, Cell, Cells, Dialler, Forwarder, Mailboxes, Membership, PushBudget,
-    PushFate, PushWays, StoreDepot, TEND_MS, TrunkOutput, TwinLane, TwinLink, Visit, Waking, lock,
+    Blocking, Dialler, Forwarder, Mailboxes, Membership, PushBudget, PushFate, PushWays,
+    StoreDepot, TEND_MS, TrunkOutput, TwinLane, TwinLink, Visit, Waking, lock,
 };
 use crate::layout::{Layout, Post, Site};
 use crate::limits::Limits;
@@ -21,8 +21,8 @@ use crate::{
 
 /// A link has its place from its frame until the next flush.
 const PLACES: usize = 4;
-/// How long a commit takes to reach a shared store, and its answer to come back.
-const STORE_WAY_MS: u64 = 2;
+/// In a cell: how long a round is on its way before this relay syncs, and how long that takes.
+const SYNC_MS: u64 = 2;
 
 /// [`Mailboxes`] in one [`Store`], with a [`Visit`] for each link.
 ///
@@ -35,8 +35,8 @@ pub struct RelayNode {
     /// The links that have ended before their visits.
     parted: BTreeSet<LinkId>,
     timers: Timers<Timer>,
-    /// The commits that are on their way.
-    rounds: BTreeMap<Cell, Round>,
+    /// The commit that runs.
+    commit: Option<Joined>,
     twin_links: BTreeMap<(Site, TwinLane), TwinLink>,
     /// If it forwards, its phones' links end here, and its visits are on legs.
     exchange: Option<Exchange>,
@@ -59,10 +59,10 @@ pub enum TwinOutput {
 enum Timer {
     Tend,
     Link(LinkId),
-    /// A commit of this cell leaves, reaches the store, or is answered.
-    Begin(Cell),
-    Run(Cell),
-    End(Cell),
+    /// A round leaves, is synced, or is known to be.
+    Begin,
+    Run,
+    End,
 }
 
 pub(super) struct Alarm {
@@ -94,14 +94,9 @@ impl RelayNode {
         Ok(Self::of(Mailboxes::in_cell(depot, limits, usize::MAX, PLACES, membership), now))
     }
 
-    /// The same on a store that it shares. Its commits take time, so that relays race.
-    pub fn on(store: Box<dyn Cells>, limits: Limits, now: Time) -> Self {
-        Self::of(Mailboxes::on(store, limits, usize::MAX, PLACES), now)
-    }
-
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
-        let (visits, ready, parted, timers, rounds, twin_links, exchange, waking, old_key) =
+        let (visits, ready, parted, timers, commit, twin_links, exchange, waking, old_key) =
             Default::default();
         Self {
             mailboxes,
@@ -109,7 +104,7 @@ impl RelayNode {
             ready,
             parted,
             timers,
-            rounds,
+            commit,
             twin_links,
             exchange,
             now,
@@ -239,9 +234,18 @@ impl RelayNode {
             match timer {
                 Timer::Link(link) => drop(lock(&self.ready).insert(link)),
                 Timer::Tend => self.mailboxes.tend(now)?,
-                Timer::Begin(cell) => self.begin_round(cell)?,
-                Timer::Run(cell) => self.run_round(cell)?,
-                Timer::End(cell) => self.end_round(cell),
+                Timer::Begin => {
+                    self.commit = self.mailboxes.begin_commit(now)?;
+                    self.timers.arm(Timer::Run, now.monotonic_ms + SYNC_MS);
+                }
+                Timer::Run => {
+                    self.commit.iter().try_for_each(|it| self.mailboxes.run_commit(it))?;
+                    self.timers.arm(Timer::End, now.monotonic_ms + SYNC_MS);
+                }
+                Timer::End => {
+                    self.commit.take().into_iter().for_each(|it| self.mailboxes.end_commit(it));
+                    self.mailboxes.keep_if_due().then(|| self.plan_round());
+                }
             }
         }
         while self.mailboxes.run_haul(&|| now)? {}
@@ -251,7 +255,7 @@ impl RelayNode {
             false => self.serve_visits(&mut outputs)?,
         }
         if self.mailboxes.twins.is_some() {
-            self.commit_due_cells()?;
+            self.commit_if_due()?;
             self.mailboxes.twins_due_ms(now).inspect(|at_ms| self.timers.arm(Timer::Tend, *at_ms));
         }
         if let Some((waking, turns)) = &self.waking {
@@ -266,9 +270,6 @@ impl RelayNode {
         }
         if self.mailboxes.wants_tending() {
             self.timers.arm(Timer::Tend, now.monotonic_ms + TEND_MS);
-        }
-        if let Some(at_ms) = self.mailboxes.recheck_ms().filter(|_| !self.visits.is_empty()) {
-            self.timers.arm(Timer::Tend, at_ms.max(now.monotonic_ms + TEND_MS));
         }
         Ok(outputs)
     }
@@ -301,11 +302,6 @@ impl RelayNode {
     /// Makes everything durable, for a clean shutdown.
     pub fn close(self) -> Result<()> {
         self.mailboxes.close(self.now)
-    }
-
-    /// Has it tended once it can have noticed a change in its store. A real relay is tended all the time.
-    pub(crate) fn note_store_change(&mut self) {
-        self.timers.set(Timer::Tend, Some(self.now.monotonic_ms + CELL_WAIT_MS));
     }
 
     fn begin_visit(&mut self, link: LinkId, Dialler { peer, rank, old_key }: Dialler) {
@@ -349,7 +345,7 @@ impl RelayNode {
             if has_parted {
                 self.end_visit(link);
             }
-            self.commit_due_cells()?;
+            self.commit_if_due()?;
         }
         Ok(())
     }
@@ -378,39 +374,18 @@ impl RelayNode {
         Ok(())
     }
 
-    fn commit_due_cells(&mut self) -> Result<()> {
-        for cell in self.mailboxes.take_due_cells(self.now) {
-            match self.mailboxes.is_alone() {
-                true => while self.mailboxes.commit(cell, self.now)? {},
-                false => self.plan_round(cell),
-            }
+    fn commit_if_due(&mut self) -> Result<()> {
+        match self.mailboxes.take_due_commit() {
+            true if self.mailboxes.is_alone() => while self.mailboxes.commit(self.now)? {},
+            true => self.plan_round(),
+            false => {}
         }
         Ok(())
     }
 
-    fn plan_round(&mut self, cell: Cell) {
-        let pause_ms = self.mailboxes.commit_pause_ms(cell, self.now);
-        self.timers.arm(Timer::Begin(cell), self.now.monotonic_ms + pause_ms);
-    }
-
-    fn begin_round(&mut self, cell: Cell) -> Result<()> {
-        self.rounds.extend(self.mailboxes.begin_round(cell, self.now)?.map(|it| (cell, it)));
-        self.timers.arm(Timer::Run(cell), self.now.monotonic_ms + STORE_WAY_MS);
-        Ok(())
-    }
-
-    fn run_round(&mut self, cell: Cell) -> Result<()> {
-        let ran = self.rounds.get_mut(&cell).map(|round| self.mailboxes.run_round(round));
-        let wait_ms = if ran.transpose()? == Some(false) { CELL_WAIT_MS } else { STORE_WAY_MS };
-        self.timers.arm(Timer::End(cell), self.now.monotonic_ms + wait_ms);
-        Ok(())
-    }
-
-    fn end_round(&mut self, cell: Cell) {
-        self.rounds.remove(&cell).into_iter().for_each(|it| self.mailboxes.end_round(it, self.now));
-        if self.mailboxes.keep_if_due(cell, self.now) {
-            self.plan_round(cell);
-        }
+    fn plan_round(&mut self) {
+        let pause_ms = self.mailboxes.commit_pause_ms(self.now);
+        self.timers.arm(Timer::Begin, self.now.monotonic_ms + pause_ms);
     }
 
     /// It works in the two steps that a real relay takes, on its two kinds of thread.

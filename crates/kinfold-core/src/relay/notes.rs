@@ -4,7 +4,6 @@
 
 use std::collections::VecDeque;
 
-use super::commits::unless_passing;
 use super::{Mailboxes, lock};
 use crate::rows::{Dirty, Rows};
 use crate::{JournalId, Result, Time};
@@ -37,7 +36,7 @@ impl Mailboxes {
     /// Saves the notes that are due by `until_ms`.
     pub(super) fn save_notes(&self, until_ms: u64, now: Time) -> Result<()> {
         while let Some((_, id)) = { lock(&self.noted).pop_front_if(|it| it.0 <= until_ms) } {
-            unless_passing(self.locked(id, |mailbox| mailbox.save_notes(self, now)))?;
+            self.locked(id, |mailbox| mailbox.save_notes(self, now))?;
         }
         Ok(())
     }

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
-use super::commits::unless_passing;
 use super::mailbox::Replica;
 use super::slip::Slip;
 use super::{Certainty, Mailboxes};
@@ -95,19 +94,12 @@ impl Mailboxes {
         *banned = journals;
         drop(banned);
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
-        // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
-        let forget = |id| self.forget_if(id, now, |_, _| Ok(self.is_still_banned(id)));
-        new.into_iter().try_for_each(|id| unless_passing(forget(id)).map(drop))
-    }
-
-    /// Ask it after reading the head that is to go. That one then has nothing that came after a lift.
-    pub(super) fn is_still_banned(&self, id: JournalId) -> bool {
-        self.passes.is_banned(id) && self.depot.confirms_ban(id)
+        new.into_iter().try_for_each(|id| self.forget(id, now))
     }
 
     /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.
     pub fn next_journal(&self, id: Option<JournalId>) -> Result<Option<JournalId>> {
-        Ok(self.depot.next_mailbox(&self.depot.cells(), id)?)
+        Ok(self.depot.next_mailbox(id)?)
     }
 }
 

@@ -3,12 +3,9 @@
 //! A wait lasts hours, and any relay of a service may see its end. So its start is a row of the mailbox, which
 //! changes only together with a save or a receipt. In a cell, one twin times each journal.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
 use super::Mailboxes;
-use super::checkout::Post;
 use crate::journal::{Journal, News, Place};
 use crate::layout::Site;
 use crate::rows::{RowKey, Rows, Table};
@@ -21,7 +18,7 @@ const WAITS_MAX: usize = 8;
 
 /// Who is told of waits, in seconds.
 pub(super) struct Timekeeper {
-    ended: Arc<dyn Fn(u64) + Send + Sync>,
+    ended: Box<dyn Fn(u64) + Send + Sync>,
     swept: Box<dyn Fn(u64) + Send + Sync>,
 }
 
@@ -43,7 +40,7 @@ impl Mailboxes {
         swept: impl Fn(u64) + Send + Sync + 'static,
     ) {
         self.timekeeper
-            .get_or_init(|| Timekeeper { ended: Arc::new(ended), swept: Box::new(swept) });
+            .get_or_init(|| Timekeeper { ended: Box::new(ended), swept: Box::new(swept) });
     }
 
     /// Begins and ends waits, by the news that `journal` has yet to announce.
@@ -51,10 +48,10 @@ impl Mailboxes {
         &self,
         (journal, rows): (&Journal, &mut Rows),
         now: Time,
-    ) -> Result<Option<Post>> {
+    ) -> Result<()> {
         let matters =
             journal.news.iter().any(|news| !matches!(news, News::Statement(_) | News::Word(_)));
-        let Some(tell) = self.timekeeper_of(journal).filter(|_| matters) else { return Ok(None) };
+        let Some(tell) = self.timekeeper_of(journal).filter(|_| matters) else { return Ok(()) };
         let before: Vec<Start> = rows.get(&row())?.unwrap_or_default();
         let with = |has_ended| before.iter().filter(move |it| it.has_ended(journal) == has_ended);
         let mut open = Vec::from_iter(with(Some(false)).copied());
@@ -75,11 +72,8 @@ impl Mailboxes {
         if open != before {
             rows.put(&row(), &open)?;
         }
-        let ended = Vec::from_iter(with(Some(true)).map(|it| it.age_s(now)));
-        Ok((!ended.is_empty()).then(|| {
-            let tell = tell.ended.clone();
-            Box::new(move || ended.into_iter().for_each(&*tell)) as Post
-        }))
+        with(Some(true)).for_each(|it| (tell.ended)(it.age_s(now)));
+        Ok(())
     }
 
     /// The sweep comes to every mailbox in turn, so it also shows the waits that never end.

@@ -5,7 +5,6 @@
 //! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap. Time closes none.
 
 mod archive;
-mod attended;
 mod given;
 mod lineage;
 mod term;
@@ -67,39 +66,28 @@ impl Refill {
 
 impl Gaps {
     /// Those of a mailbox that has just got its genesis.
-    pub fn found(
-        rows: &mut Rows,
-        relay: &Mailboxes,
-        (id, generation): (JournalId, u64),
-        now: Time,
-    ) -> Result<Self> {
+    pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let Listing { number: listing, has_moved, placing, .. } =
             relay.listing(id, (0, None)).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
         let mut gaps = Self {
-            stint: relay.stint(generation, now),
+            stint: relay.stint(now),
             listing,
             has_moved,
-            run: relay.run(id, now),
+            run: relay.run(now),
             ..Self::default()
         };
         gaps.renew(rows, None, now)?;
         gaps.save(rows).map(|()| gaps)
     }
 
-    /// `generation` is the store's, as of the read that gave `rows`.
-    pub fn load(
-        rows: &mut Rows,
-        relay: &Mailboxes,
-        (id, generation): (JournalId, u64),
-        now: Time,
-    ) -> Result<Self> {
+    pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         // Up to 0.6.0 a relay kept no gaps, and confirmed uploads that a crash could still lose.
         let unknown = || Self { open: [(Gap::Missed, Refill::new(now))].into(), ..Self::default() };
         let mut gaps = rows.get(&row())?.unwrap_or_else(unknown);
         (gaps.device, gaps.lineage) = load_lineage(rows)?;
-        gaps.run = relay.run(id, now);
-        let stint = relay.stint(generation, now);
+        gaps.run = relay.run(now);
+        let stint = relay.stint(now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let (mut has_changed, listing) = (before != stint, gaps.listing);
         if before.folder != stint.folder {
@@ -191,16 +179,10 @@ impl Gaps {
     }
 
     /// Notes that the mailbox has stored something.
-    pub fn count_version(
-        rows: &mut Rows,
-        relay: &Mailboxes,
-        id: JournalId,
-        now: Time,
-    ) -> Result<()> {
-        let ((device, mut lineage), run) = (load_lineage(rows)?, relay.run(id, now));
+    pub fn count_version(rows: &mut Rows, relay: &Mailboxes, now: Time) -> Result<()> {
+        let ((device, mut lineage), run) = (load_lineage(rows)?, relay.run(now));
         let is_new = lineage.count(run);
-        // In a service it would cost a swap for each answer.
-        let is_first = lineage.stamp.version == 1 && !relay.depot.is_shared();
+        let is_first = lineage.stamp.version == 1;
         if is_first {
             Given::load(rows)?.unwrap_or_default().begin(rows, run, lineage.stamp.generation)?;
         }
@@ -259,7 +241,7 @@ impl Gaps {
             witnesses.retain(|phone, dealt| *dealt == epoch.dealt && is_guardian(phone));
             witnesses.len() < epoch.quorum()
         });
-        // A commit has the phones on a service's other relays ask, and each answer has them say this again.
+        // Each answer has a phone say this again.
         if self.witnesses() == before { Ok(()) } else { self.save(rows) }
     }
 
@@ -281,7 +263,7 @@ impl Gaps {
         let has_skipped = listing.has_missed_first && self.device != DeviceUse::Unknown;
         let is_back = !listing.has_moved && (self.has_moved || listing.had_moved || has_skipped);
         (self.listing, self.has_moved) = (listing.number, listing.has_moved);
-        let may_have_been_down = self.open.contains_key(&Gap::Downtime) || relay.depot.is_shared();
+        let may_have_been_down = self.open.contains_key(&Gap::Downtime);
         if is_back {
             self.begin(rows, Gap::Lost, now)?;
         } else if listing.has_lost_one && may_have_been_down {

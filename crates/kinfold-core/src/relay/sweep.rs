@@ -6,12 +6,11 @@
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
 
-use super::checkout::Outcome;
-use super::commits::unless_passing;
 use super::copies::Laggard;
 use super::idle::Idle;
 use super::mailbox::Replica;
 use super::members::SILENT_S_CRAMPED;
+use super::stake::Outcome;
 use super::{Mailbox, Mailboxes, lock};
 use super::{forgetting, members};
 use crate::journal::{Cut, Journal};
@@ -56,7 +55,6 @@ impl Mailboxes {
         ask: &Ask,
         now: Time,
     ) -> Result<bool> {
-        let now = self.by_the_store(now);
         self.note((journal.id, rows), now, |rows| {
             let was_dirty = journal.dirty;
             members::note_asked(journal, now.wall_s);
@@ -143,13 +141,11 @@ impl Mailboxes {
             sweep.last = Some(JournalId(start.0));
         }
         drop(sweep);
-        let mut cells = self.depot.cells();
-        cells.retain(|cell| self.depot.leads(*cell) && !self.is_down(*cell));
         for looked in 1..=CRAMPED_MAILBOXES {
             let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
             let is_cramped =
                 self.twins.is_none() && self.is_cramped() && rests_until_ms <= now.monotonic_ms;
-            let next = self.depot.next_mailbox(&cells, last)?;
+            let next = self.depot.next_mailbox(last)?;
             if let Some(id) = next {
                 self.sweep_one(id, now)?;
             }
@@ -168,58 +164,48 @@ impl Mailboxes {
         self.shrink(now)
     }
 
-    /// Runs `work` on a mailbox that no link need have open. There is no result if the mailbox is out
-    /// of reach, or is damaged and so is forgotten.
+    /// Runs `work` on a mailbox that no link need have open. There is no result if the mailbox is
+    /// damaged, and so is forgotten.
     pub(super) fn look_into<T>(
         &self,
         id: JournalId,
         now: Time,
         work: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<T>,
     ) -> Result<Option<T>> {
-        unless_passing(self.locked(id, |it| it.look(self, now, work))).map(Option::flatten)
+        self.locked(id, |it| it.look(self, now, work))
     }
 
-    /// The same, but it waits for the commit. It gives a result only if `work` has seen the newest head,
-    /// and all that it did is durable.
+    /// The same, but it gives a result only once all that `work` did is durable. No call waits for a twin, so that
+    /// means on this disk.
     pub(super) fn transact<T>(
         &self,
         id: JournalId,
         now: Time,
         work: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<T>,
     ) -> Result<Option<T>> {
-        let done = self.locked(id, |mailbox| {
+        let (result, stake) = self.locked(id, |mailbox| {
             let result = mailbox.look(self, now, |mailbox, replica| {
-                if self.twins.is_none() {
+                if self.is_alone() {
                     mailbox.await_commit();
                 }
                 work(mailbox, replica)
             })?;
-            // No call waits for a twin, so in a cell it is durable only here.
-            Ok(match self.twins {
-                Some(_) => (result, Some(self.join(mailbox.checkout()?, true))),
-                None => (result, mailbox.stake()),
-            })
-        });
-        match unless_passing(done)? {
-            Some((result, Some(stake))) => {
-                self.commit_in_turn(stake.cell, now)?;
-                Ok(result.filter(|_| stake.outcome() == Some(Outcome::Kept)))
-            }
-            // Another thread has committed it since.
-            Some((result, None)) => Ok(result),
-            None => Ok(None),
-        }
+            // In a cell the commit passes over a mailbox that is locked.
+            mailbox.save_or_forget(self, now).map(|()| (result, self.join(id)))
+        })?;
+        self.sync(now)?;
+        Ok(result.filter(|_| stake.outcome() == Some(Outcome::Kept)))
     }
 
-    /// Forgets the very head that `may_go` has looked at, and says whether it did.
+    /// Forgets a mailbox if it `may_go`, and says whether it did.
     pub(super) fn forget_if(
         &self,
         id: JournalId,
         now: Time,
         may_go: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<bool>,
     ) -> Result<bool> {
-        self.locked(id, |mailbox| match unless_passing(mailbox.look(self, now, may_go))? {
-            Some(Some(true)) => mailbox.forget(self, now).map(|()| true),
+        self.locked(id, |mailbox| match mailbox.look(self, now, may_go)? {
+            Some(true) => mailbox.forget(self, now).map(|()| true),
             _ => Ok(false),
         })
     }
@@ -230,8 +216,8 @@ impl Mailboxes {
             mailbox.review_ban(replica, self, now)?;
             let Replica { journal, rows, .. } = replica;
             has_moved = self.has_moved(id);
-            // The ban's own swap may have been lost.
-            if self.twins.is_none() && self.is_still_banned(id) {
+            // A crash may have undone the ban's own work.
+            if self.twins.is_none() && self.passes.is_banned(id) {
                 return Ok(true);
             }
             self.trim(journal, rows, now)?;
@@ -257,7 +243,7 @@ impl Mailboxes {
             // A twin would give it back, or would confirm a round without what it has confirmed before.
             Ok(self.twins.is_none()
                 && !mailbox.has_listeners()
-                && Idle::seconds(rows, self.by_the_store(now))? > unasked_s_max)
+                && Idle::seconds(rows, now)? > unasked_s_max)
         })?;
         if is_forgotten && has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
     }
@@ -270,16 +256,10 @@ impl Mailboxes {
         }
         let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
         if self.lets_go() {
-            forgetting::forget_held(journal, rows, self.by_the_store(now).wall_s, silent_s)
+            forgetting::forget_held(journal, rows, now.wall_s, silent_s)
         } else {
             Ok(())
         }
-    }
-
-    /// `now`, with the wall clock of a service's store. One relay notes when a member has asked, and
-    /// another judges how long ago that was.
-    pub(super) fn by_the_store(&self, now: Time) -> Time {
-        Time { wall_s: self.depot.clock_ms(now).map_or(now.wall_s, |ms| ms / 1000), ..now }
     }
 
     /// Whether it forgets the facts that every member holds. A relay of a cell could then not refill a twin.

@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
-use super::ahead::Unread;
 use super::cache::Shared;
-use super::checkout::Tick;
 use super::held::Held;
 use super::line::Ticket;
 use super::push::Presence;
+use super::stake::Tick;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
 use crate::sync::{BUSY_MS, Batch, Session};
 use crate::wire::Message;
@@ -35,7 +34,7 @@ const REDIALLED_STALL_MS: u64 = 5_000;
 /// Give it a frame, [`work`](Self::work) until that is done, and send what
 /// [`take_frames`](Self::take_frames) returns. Do the last two also when its waker is woken, and at
 /// [`next_timer`](Self::next_timer). It keeps back what waits for a commit, so then
-/// commit the cells that are [due](Mailboxes::take_due_cells).
+/// make any commit that is [due](Mailboxes::take_due_commit).
 pub struct Visit {
     relay: Arc<Mailboxes>,
     /// Its place among the relay's links, unless it was turned away.
@@ -59,7 +58,6 @@ pub struct Visit {
     put_off_bytes: usize,
     /// The journals whose last question met with a backlog, in either direction, that is still there.
     backlogs: BTreeSet<JournalId>,
-    unread: Unread,
     has_saved: bool,
     has_fetched_backlog: bool,
     used_ms: u64,
@@ -70,17 +68,14 @@ pub struct Visit {
     presence: Option<Presence>,
 }
 
-/// The messages of one frame about one journal, or about none. With no messages, it stands for news
-/// from another relay.
+/// The messages of one frame about one journal, or about none.
 struct Arrived {
     id: Option<JournalId>,
     messages: Vec<Message>,
     /// Whether it passes the line.
     is_hurried: bool,
-    /// Where its frame began, unless that may be confirmed without it.
-    offset: Option<u64>,
-    /// When it was first served, if that was in vain.
-    since_ms: Option<u64>,
+    /// Where its frame began.
+    offset: u64,
 }
 
 /// Whether the calling thread may wait for the disk, for a lock or for a slow check.
@@ -128,14 +123,13 @@ impl Visit {
             put_off: BTreeMap::new(),
             put_off_bytes: 0,
             backlogs: BTreeSet::new(),
-            unread: Unread::new(),
             has_saved: false,
             has_fetched_backlog: false,
             used_ms: now_ms,
             is_over: false,
             answered_ms: now_ms,
             counters: Counters::default(),
-            presence: Presence::new(relay, peer),
+            presence: Presence::new(relay),
         };
         if visit.number.is_none() {
             visit.turn_away(Message::Busy { retry_ms: BUSY_MS });
@@ -148,7 +142,7 @@ impl Visit {
         self.presence.iter_mut().for_each(|it| it.note_frame(&mut self.session, now.monotonic_ms));
         self.counters.frames_received += 1;
         self.counters.bytes_received += frame.len() as u64;
-        let offset = Some(self.session.arrived_bytes());
+        let offset = self.session.arrived_bytes();
         let Some(batches) = self.session.receive(frame, now.monotonic_ms).filter(|_| !self.is_over)
         else {
             self.counters.refused += u64::from(!self.is_over);
@@ -170,7 +164,7 @@ impl Visit {
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
             let (id, messages) = batch;
-            self.line_up(Arrived { id, messages, is_hurried, offset, since_ms: None }, now);
+            self.line_up(Arrived { id, messages, is_hurried, offset }, now);
         }
     }
 
@@ -184,10 +178,6 @@ impl Visit {
     pub fn work(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
         self.ticket.begin_work();
         self.settle(now);
-        self.batches.extend(self.inbox.take_stale().into_iter().map(|id| {
-            let (messages, offset, since_ms) = Default::default();
-            Arrived { id: Some(id), messages, is_hurried: true, offset, since_ms }
-        }));
         if blocking == Blocking::Lengthy && !self.may_work_at_length(now) {
             return Ok(false);
         }
@@ -281,7 +271,7 @@ impl Visit {
 
     /// Where the first frame begins that may not be confirmed.
     fn first_unhandled(&self) -> Option<u64> {
-        let offsets = self.batches.iter().filter_map(|batch| batch.offset);
+        let offsets = self.batches.iter().map(|batch| batch.offset);
         offsets.chain(self.questions.offsets()).chain(self.held.first_offset()).min()
     }
 

@@ -28,7 +28,6 @@ mod snapshots;
 mod spared;
 mod stances;
 mod succession;
-mod swaps;
 mod traps;
 mod twins;
 mod two_cells;

@@ -47,7 +47,6 @@ mod revocations;
 mod room;
 mod saves;
 mod seats;
-mod service;
 mod shape;
 mod shelves;
 mod short_path;

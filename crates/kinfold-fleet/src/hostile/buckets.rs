@@ -14,7 +14,6 @@ use super::calm::Calm;
 use super::life::DAY_US;
 use super::trial::Trial;
 use super::{edits, life, storm};
-use crate::relaying::Keeping;
 use crate::sim::{HostId, SECOND_US};
 
 /// How many spells of faults follow the storm, with a large value saved before each.
@@ -23,13 +22,13 @@ const SPELL_MOVES: u64 = 3;
 
 pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
     trial.edits.large = (80, trial.dice.pick(&[200_000, 700_000]));
-    let shared = (trial.plan.keeping != Keeping::Separate).then(MemoryBucket::default);
+    let shared = trial.plan.cells.map(|_| MemoryBucket::default());
     for relay in trial.plan.relay_hosts() {
-        if trial.plan.keeping.cells().is_some() && trial.world.peers[relay].membership.is_none() {
+        if trial.plan.cells.is_some() && trial.world.peers[relay].membership.is_none() {
             continue;
         }
         // Each twin is a store of its own.
-        let tag = if trial.plan.keeping.cells().is_some() { relay as u8 } else { 0 };
+        let tag = if trial.plan.cells.is_some() { relay as u8 } else { 0 };
         let bucket = shared.clone().unwrap_or_default().of_store(tag);
         bucket.state().keep = trial.dice.pick(&[Keep::Always, Keep::Always, Keep::UntilHeld]);
         trial.world.peers[relay].bucket = Some(bucket);
@@ -146,11 +145,7 @@ fn strike(trial: &mut Trial<'_>, relay: HostId, bucket: &MemoryBucket) {
             "object_rotten"
         }),
         (2 | 3, _) => {
-            let (service, id) = (trial.world.peers[relay].service.clone(), trial.journal);
-            state.after_write = Some(Box::new(move || match service {
-                Some((service, _)) => service.lose_answer(service.cell_of(id), crash.lands),
-                None => disk.set_fault(Some(crash)),
-            }));
+            state.after_write = Some(Box::new(move || disk.set_fault(Some(crash))));
             Some("crash_after_object")
         }
         _ => None,
@@ -172,11 +167,6 @@ fn twins(trial: &Trial<'_>, relay: HostId) -> impl Iterator<Item = HostId> {
 }
 
 fn named(trial: &Trial<'_>, relay: HostId) -> BTreeSet<ObjectName> {
-    if let Some((service, _)) = &trial.world.peers[relay].service {
-        let rows =
-            service.rows(trial.journal).scan(&[], &[u8::MAX], usize::MAX).unwrap_or_default();
-        return rows.iter().filter_map(|(key, row)| MemoryBucket::named_by(key, row)).collect();
-    }
     let disk = trial.world.disk(relay).snapshot().without_rot();
     disk.rows()
         .filter_map(|(key, row)| MemoryBucket::named_by(key.get(StoreDepot::PREFIX_BYTES..)?, row))

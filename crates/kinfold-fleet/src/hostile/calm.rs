@@ -124,7 +124,6 @@ impl Calm {
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     trial.world.weather.clear_up();
-    super::service::heal(trial);
     super::cells::heal(trial);
     let state = match trial.dice.within(0..=9) {
         0 => RelayState::Down,

@@ -9,7 +9,7 @@ use super::dice::Dice;
 use super::plan::Plan;
 use super::storm::{Move, hosts, phones};
 use super::trial::Trial;
-use crate::relaying::{Keeping, SITES};
+use crate::relaying::SITES;
 use crate::script::{Fault, SiteState};
 use crate::sim::SECOND_US;
 
@@ -20,13 +20,13 @@ pub(super) fn adapt(plan: &mut Plan, dice: &mut Dice) {
     let count = plan.moves.len() * dice.pick(&[0, 1, 2, 4]) / 8;
     plan.moves.extend(vec![Move::Cell; count]);
     let (cells, relays) = dice.pick(&[(1, 3), (1, 3), (1, 3), (1, 4), (2, 6), (2, 7)]);
-    (plan.relays, plan.keeping) = (relays, Keeping::Cells(cells));
+    (plan.relays, plan.cells) = (relays, Some(cells));
 }
 
 pub(super) fn strike(trial: &mut Trial<'_>) {
     let relays = Vec::from_iter(trial.plan.relay_hosts());
     let (relay, other) = (trial.dice.pick(&relays), trial.dice.pick(&relays));
-    let site = trial.world.peers[relay].site().unwrap_or_default();
+    let site = trial.world.peers[relay].site.unwrap_or_default();
     let (kind, state) = match trial.dice.within(0..=15) {
         0 | 1 => ("site_down", SiteState::Down),
         2 => ("site_cut", SiteState::Cut),
@@ -56,14 +56,14 @@ pub(super) fn strike(trial: &mut Trial<'_>) {
 }
 
 pub(super) fn heal(trial: &mut Trial<'_>) {
-    if trial.plan.keeping.cells().is_some() {
+    if trial.plan.cells.is_some() {
         (0..SITES).for_each(|site| trial.world.set_site(site, SiteState::Up));
     }
 }
 
 /// With no fault and no phone, twins soon hold the same. Only a liar's rival statements may keep them apart.
 pub(super) fn end_equal(trial: &mut Trial<'_>) -> Result<()> {
-    if trial.plan.keeping.cells().is_none() {
+    if trial.plan.cells.is_none() {
         return Ok(());
     }
     phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, false));

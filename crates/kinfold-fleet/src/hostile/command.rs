@@ -54,10 +54,9 @@ impl Args {
         match summary.failures.keys().next() {
             None => Ok(()),
             Some(seed) => anyhow::bail!(
-                "to see it: kinfold fleet hostile --kind {}{}{} --seeds {seed} --trace",
+                "to see it: kinfold fleet hostile --kind {}{} --seeds {seed} --trace",
                 self.trials.kind,
                 if self.trials.cells { " --cells" } else { "" },
-                if self.trials.service { " --postgres" } else { "" }
             ),
         }
     }

@@ -21,7 +21,7 @@ const END_S: u64 = 300;
 
 /// The checkers of buckets take each relay to stay, with all its objects.
 pub(super) fn adapt(plan: &mut Plan, kind: Kind, dice: &mut Dice) {
-    let is_likely = plan.keeping.cells() > Some(1) || dice.percent(30);
+    let is_likely = plan.cells > Some(1) || dice.percent(30);
     if is_likely && kind != Kind::Buckets {
         plan.moves.extend(vec![Move::Layout; 1 + plan.moves.len() / dice.pick(&[6, 12, 24])]);
     }
@@ -43,8 +43,8 @@ pub(super) fn strike(trial: &mut Trial<'_>) -> Result<()> {
         }
         (_, 1..=8) => ("relay_replaced", replacing(trial, &[relay], BTreeSet::new())),
         _ => {
-            let kept = trial.world.peers[relay].site();
-            let lost = relays.iter().copied().filter(|it| trial.world.peers[*it].site() != kept);
+            let kept = trial.world.peers[relay].site;
+            let lost = relays.iter().copied().filter(|it| trial.world.peers[*it].site != kept);
             let lost = Vec::from_iter(lost);
             lost.iter().for_each(|relay| trial.world.lose_relay(*relay));
             ("two_sites_lost", replacing(trial, &lost, cells.into_iter().collect()))

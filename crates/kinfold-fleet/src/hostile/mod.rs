@@ -24,7 +24,6 @@ mod plan;
 mod releases;
 mod repairs;
 mod seating;
-mod service;
 mod storm;
 mod trial;
 mod truth;
@@ -88,11 +87,8 @@ pub struct Trials {
     #[arg(long, value_enum, default_value_t)]
     pub kind: Kind,
     /// Make the relays one or two cells in three sites, and let those and the links between them fail too
-    #[arg(long, alias = "service", conflicts_with = "service")]
+    #[arg(long, alias = "service")]
     pub cells: bool,
-    /// Make the relays one service on PostgreSQL, and let its store fail too
-    #[arg(long = "postgres")]
-    pub service: bool,
 }
 
 /// What a range of seeds did.
@@ -157,7 +153,7 @@ pub fn run_seed(
 
 impl From<Kind> for Trials {
     fn from(kind: Kind) -> Self {
-        Self { kind, cells: false, service: false }
+        Self { kind, cells: false }
     }
 }
 

@@ -3,14 +3,12 @@
 //! Each seed leaves out most kinds of fault and makes a few common, because bugs that need one kind
 //! several times over are rarely reached by an even mix.
 
-use kinfold_core::cluster::Service;
 use kinfold_core::limits::Limits;
 use kinfold_core::{Config, Direct, PushBudget, Role};
 
 use super::Kind;
 use super::dice::Dice;
 use super::storm::Move;
-use crate::relaying::Keeping;
 use crate::script::{Identity, PhoneSpec};
 use crate::sim::{HostId, Settings};
 
@@ -42,7 +40,7 @@ pub(super) struct Plan {
     pub(super) threshold: usize,
     pub(super) neighbour: bool,
     pub(super) relays: usize,
-    pub(super) keeping: Keeping,
+    pub(super) cells: Option<u16>,
     push_budget: Option<PushBudget>,
     pub(super) direct: Direct,
     /// Whether every queue, cache and window is as small as it can be.
@@ -114,7 +112,7 @@ impl Plan {
             threshold,
             neighbour: dice.percent(8),
             relays: dice.pick(&[0, 1, 1, 1, 2]),
-            keeping: Keeping::Separate,
+            cells: None,
             push_budget: None,
             direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
             cramped: dice.percent(20),
@@ -276,8 +274,7 @@ impl Plan {
             direct: true,
             seed,
             relays: self.relays,
-            service: self.keeping.postgres().map(Service::audited),
-            cells: self.keeping.cells(),
+            cells: self.cells,
             phone,
             relay_limits: self.relay_limits(),
             push_budget: self.push_budget,

@@ -52,7 +52,6 @@ pub(super) enum Move {
     Unseat,
     Damage,
     Fork,
-    Service,
     Cell,
     /// An operator moves partitions, or replaces relays.
     Layout,
@@ -120,7 +119,6 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Unseat => super::edits::unseat(trial)?,
             Move::Damage => super::repairs::damage(trial)?,
             Move::Fork => super::repairs::fork(trial)?,
-            Move::Service => super::service::strike(trial),
             Move::Cell => super::cells::strike(trial),
             Move::Layout => super::layouts::strike(trial)?,
             Move::Lie => super::lies::strike(trial)?,
@@ -365,13 +363,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
         Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork => {}
-        Move::Service | Move::Cell | Move::Layout => {}
-        // A service's relay has no disk.
-        Move::FailWrite | Move::FillDisk | Move::Rot
-            if trial.world.peers[host].service.is_some() =>
-        {
-            super::service::strike(trial)
-        }
+        Move::Cell | Move::Layout => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

@@ -104,7 +104,7 @@ pub(super) enum Harm {
 
 impl<'a> Trial<'a> {
     pub(super) fn set_up(
-        Trials { kind, service, cells }: Trials,
+        Trials { kind, cells }: Trials,
         seed: u64,
         counts: &'a mut BTreeMap<&'static str, u64>,
         trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
@@ -112,11 +112,9 @@ impl<'a> Trial<'a> {
         let mut dice = Dice::new("trial", seed);
         let mut plan = Plan::draw(&mut dice);
         plan.adapt(kind, &mut Dice::new("kind", seed));
-        if cells {
+        if cells || kind == Kind::Pushes {
             super::cells::adapt(&mut plan, &mut Dice::new("cells", seed));
             super::layouts::adapt(&mut plan, kind, &mut Dice::new("layouts", seed));
-        } else if service || kind == Kind::Pushes {
-            super::service::adapt(&mut plan, &mut Dice::new("service", seed));
         }
         trace(format_args!("{plan:?}"));
         let weather = Foul::new(seed, plan.relay_hosts().start);
@@ -131,7 +129,7 @@ impl<'a> Trial<'a> {
                 phone: plan.phone_limits(),
                 relay: plan.relay_limits(),
                 has_liars: kind == Kind::Liars,
-                twins: plan.keeping.cells().map_or(1, |_| crate::relaying::SITES as u64),
+                twins: plan.cells.map_or(1, |_| crate::relaying::SITES as u64),
             },
             world,
             plan,
@@ -625,7 +623,7 @@ impl<'a> Trial<'a> {
         let twins = Vec::from_iter(self.plan.relay_hosts().filter(keeps_journal));
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
-            if self.plan.keeping.cells().is_some() && self.plan.relay_hosts().contains(&from) {
+            if self.plan.cells.is_some() && self.plan.relay_hosts().contains(&from) {
                 wake.sent_by_cells(twins.iter().map(|it| self.world.disk(*it).snapshot()));
             }
         }

@@ -147,7 +147,7 @@ impl Run {
         match self.servers.get(machine) {
             None => Kind::Hosts,
             Some((Server::Relay(_), _)) => Kind::Relays,
-            Some(_) => Kind::Bucket,
+            Some((Server::Bucket, _)) => Kind::Bucket,
         }
     }
 

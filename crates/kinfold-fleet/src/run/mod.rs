@@ -42,9 +42,6 @@ const TICK: Duration = Duration::from_millis(250);
 /// How often pushes are passed on.
 const PUSH_TICK: Duration = Duration::from_millis(10);
 
-/// About how many wall seconds a cell is without a primary, once it has lost that one's site.
-const FAILOVER_S: f64 = 25.0;
-
 /// Where and how to run a script.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -74,11 +71,6 @@ pub struct Options {
 /// This program must pass `fleet host` and `fleet relay` on to [`crate::command::run`].
 pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     raise_file_limit()?;
-    let loses_a_site = script.steps.iter().any(|step| matches!(step.action, Action::Site { .. }));
-    if options.relaying.postgres && loses_a_site && options.speed > 1.0 {
-        let script_s = FAILOVER_S * options.speed;
-        eprintln!("failovers do not speed up, so each will last about {script_s} script seconds");
-    }
     let folder = Folder::claim(&options.dir)?;
     let mut history = Writer::create(&options.history)?;
     let service = script.has_pushes().then(PushService::start).transpose()?;

@@ -7,10 +7,10 @@ use super::Options;
 use super::folder::Folder;
 use super::relays::Relays;
 use crate::history::Event;
-use crate::relaying::{Keeping, SITES};
+use crate::relaying::SITES;
 use crate::script::{RelayState, Script, SiteState};
 use crate::sites::network::Network;
-use crate::sites::{Balancing, Plan, Server, Service, State, Store};
+use crate::sites::{Balancing, Plan, Server, Service, State};
 
 pub trait Servers {
     /// The relays, as phones are told of them.
@@ -37,23 +37,16 @@ pub fn start(
 ) -> anyhow::Result<Box<dyn Servers>> {
     let relays = relaying.count();
     ensure!(relays > 0 || relaying.is_direct(), "phones that do not listen need a relay");
-    let mut plan = match relaying.keeping() {
-        Keeping::Separate => {
-            let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
-            return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
-        }
-        Keeping::Cells(cells) => {
-            Plan { bucket, ..Plan::of_twins(script.cells_max(cells).into(), relays) }
-        }
-        Keeping::Postgres(cells) => Plan::new(cells.into(), relays),
+    let Some(first) = relaying.cells else {
+        let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
+        return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
     };
+    let mut plan = Plan { bucket, ..Plan::of_twins(script.cells_max(first).into(), relays) };
     if let Some(mail) = mail {
         plan.relay_settings.insert("urgent_mail".into(), toml::Value::try_from(mail)?);
     }
     let service = Service::start(&std::env::current_exe()?, &folder.service(), plan)?;
-    if let Some(first) =
-        relaying.keeping().cells().filter(|first| *first < script.cells_max(*first))
-    {
+    if first < script.cells_max(first) {
         service.balance_over(first)?.wait();
     }
     Ok(Box::new(Sites { balancing: None, service, running: [State::Up; SITES] }))
@@ -75,14 +68,13 @@ impl Servers for Sites {
         self.service.start_meters()
     }
 
-    /// On PostgreSQL a relay keeps nothing, so a wipe only restarts it.
     fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
         let is_meant = |index| only.is_none_or(|only| only == index);
         for (site, running) in self.running.into_iter().enumerate() {
             let relays = self.service.servers(|it| {
                 it.site() == Some(site) && matches!(it, Server::Relay(index) if is_meant(index))
             });
-            if state == RelayState::Wipe && self.service.store() == Store::Twins {
+            if state == RelayState::Wipe {
                 self.service.empty(&relays)?;
             } else if state != RelayState::Up {
                 self.service.set(&relays, State::Down)?;
@@ -111,9 +103,7 @@ impl Servers for Sites {
     }
 
     fn set_cells(&mut self, count: u16) -> anyhow::Result<()> {
-        if self.service.store() == Store::Twins {
-            self.balancing = Some(self.service.balance_over(count)?);
-        }
+        self.balancing = Some(self.service.balance_over(count)?);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use kinfold_core::cluster::{Agenda, Service};
+use kinfold_core::cluster::Agenda;
 pub(crate) use kinfold_core::cluster::{HostId, MILLISECOND_US, SECOND_US, Weather};
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Config, Hash, PushBudget};
@@ -67,13 +67,12 @@ pub fn run(
     options: Options,
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
-    let (mailboxes, keeping) = (options.relaying.mailboxes, options.relaying.keeping());
+    let Relaying { mailboxes, cells, .. } = options.relaying;
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
     let settings = Settings {
         seed: options.seed,
         relays: options.relaying.count(),
-        service: keeping.postgres().map(Service::new),
-        cells: keeping.cells().map(|first| script.cells_max(first)),
+        cells: cells.map(|first| script.cells_max(first)),
         phone,
         direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),
@@ -81,7 +80,7 @@ pub fn run(
     };
     let trace = Trace::new(&script.phones, options.trace.as_deref())?;
     let mut world = World::new(&script.phones, settings, trace)?;
-    if let Some(first) = keeping.cells().filter(|first| *first < script.cells_max(*first)) {
+    if let Some(first) = cells.filter(|first| *first < script.cells_max(*first)) {
         world.balance_over(first);
         while world.command_outcome() != Some(&Ok(())) {
             anyhow::ensure!(world.step_before(u64::MAX).is_some(), "the cells were not laid out");

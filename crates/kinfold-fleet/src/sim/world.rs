@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use anyhow::bail;
 use kinfold_core::cluster::{
-    Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, SiteHealth, Weather, address,
+    Cluster, Host, HostId, Mode, SECOND_US, START, SiteHealth, Weather, address,
 };
 use kinfold_core::crypto::{Rng, SigningSecret};
 use kinfold_core::layout::Goal;
@@ -32,16 +32,13 @@ pub(crate) struct World<W> {
     cluster: Cluster<W, Actors>,
     settings: Settings,
     backups: BTreeMap<HostId, Snapshot>,
-    store_backup: Backup,
 }
 
 /// What all hosts of a world share.
 pub(crate) struct Settings {
     pub(crate) seed: u64,
     pub(crate) relays: usize,
-    /// With a store, the relays are one service.
-    pub(crate) service: Option<Service>,
-    /// With any, they are one service of this many cells of twins.
+    /// With any, the relays are one service of this many cells of twins.
     pub(crate) cells: Option<Cell>,
     /// Each phone's settings, but for its name, its address and the relays.
     pub(crate) phone: Config,
@@ -57,7 +54,6 @@ impl Default for Settings {
         Self {
             seed: 0,
             relays: 2,
-            service: None,
             cells: None,
             phone: Config::default(),
             direct: true,
@@ -75,7 +71,7 @@ impl<W: Weather> World<W> {
         weather: W,
     ) -> anyhow::Result<Self> {
         let mut rng = Rng::new(Hash::of("kinfold simulated world", &settings.seed).0);
-        let addresses = match settings.service.is_some() || settings.cells.is_some() {
+        let addresses = match settings.cells.is_some() {
             true => vec![SERVICE_ADDRESS.into(); settings.relays.min(1)],
             false => Vec::from_iter((phones.len()..).take(settings.relays).map(address)),
         };
@@ -95,17 +91,14 @@ impl<W: Weather> World<W> {
         {
             let mut host = Host::relay(*key, relay_limits.clone(), relays.clone());
             (host.config.name, host.push_budget) = (format!("relay {index}"), *push_budget);
-            host.service = settings.service.clone().map(|service| (service, site_of(index)));
-            host.site = settings.service.is_none().then(|| site_of(index));
-            host.disk = settings.service.as_ref().and_then(Service::mirror).unwrap_or_default();
+            host.site = Some(site_of(index));
             cluster.add_behind(host, RELAY_MBIT, 0.0);
         }
         if let Some((cells, secret)) = cells {
             let relays = Vec::from_iter(phones.len()..cluster.peers.len());
             cluster.form_cells(&relays, cells.into(), &secret)?;
         }
-        let mut world =
-            Self { cluster, settings, backups: BTreeMap::new(), store_backup: Backup::default() };
+        let mut world = Self { cluster, settings, backups: BTreeMap::new() };
         world.set_relays(RelayState::Up, None);
         Ok(world)
     }
@@ -205,12 +198,6 @@ impl<W: Weather> World<W> {
         if self.is_lost(id) {
             return;
         }
-        if let Some((service, _)) = self.peers[id].service.clone()
-            && service.mirror().is_some()
-            && fault != Fault::Crash
-        {
-            return self.befall_store(&service, fault);
-        }
         let disk = &self.cluster.peers[id].disk;
         match fault {
             Fault::Backup { .. } => return drop(self.backups.insert(id, disk.snapshot())),
@@ -301,10 +288,6 @@ impl<W: Weather> World<W> {
         self.peers[id].counters()
     }
 
-    pub(crate) fn service(&self) -> Option<Service> {
-        self.settings.service.clone()
-    }
-
     pub(crate) fn is_lost(&self, id: HostId) -> bool {
         self.peers[id].lost
     }
@@ -341,16 +324,6 @@ impl<W: Weather> World<W> {
         self.cluster.set_site(site, SiteHealth::Down);
         relays.iter().for_each(|id| change(self.disk(*id), self.backups.get(id)));
         self.cluster.set_site(site, SiteHealth::Up);
-    }
-
-    /// The relays of an audited service have its store for their disk. They start again with it.
-    fn befall_store(&mut self, service: &Service, fault: Fault) {
-        match fault {
-            Fault::Backup { .. } => return self.store_backup = service.back_up(),
-            Fault::Restore { .. } => service.restore(&self.store_backup),
-            _ => service.restore(&Backup::default()),
-        }
-        (self.apps.phones.len()..self.peers.len()).for_each(|relay| self.restart(relay));
     }
 
     fn give(&mut self, id: HostId, input: Input) {

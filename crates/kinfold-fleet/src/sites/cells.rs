@@ -1,4 +1,4 @@
-//! A service of twins: `kinfold relay` alone, with the folders that `kinfold service init` makes.
+//! A service's relays: `kinfold relay`, with the folders that `kinfold service init` makes.
 
 use std::fs;
 use std::path::Path;
@@ -8,8 +8,7 @@ use kinfold::cells::{Description, LocalRelay, SETTINGS, merge_settings};
 
 use super::folder::Folder;
 use super::recipe::Recipe;
-use super::{Layout, Plan, Secrets, Server, Service, State, family, seaweed};
-use crate::relaying::site_of;
+use super::{Layout, Plan, Server, Service, State, family, seaweed};
 use crate::run::folder::remove;
 use crate::run::snapshot::LOG;
 
@@ -20,7 +19,7 @@ const BUCKET_KEY: &str = "bucket.key";
 pub(super) fn lay_out(
     folder: &Folder,
     layout: &Layout,
-    secrets: &Secrets,
+    secret: &str,
     plan: &Plan,
 ) -> anyhow::Result<()> {
     let ports = |index| LocalRelay {
@@ -30,7 +29,7 @@ pub(super) fn lay_out(
         address: layout.twins(index).outer,
     };
     let mut description = Description::local(plan.cells, (0..plan.relays).map(ports));
-    let (name, secret) = (seaweed::NAME, &secrets.bucket_secret);
+    let name = seaweed::NAME;
     if plan.bucket {
         let url = format!("http://{}/{name}", layout.bucket_gate().outer);
         description.settings =
@@ -60,24 +59,6 @@ pub(super) fn empty(folder: &Path) -> anyhow::Result<()> {
 }
 
 impl Service {
-    /// Lays the relays out, starts them, and waits until all are healthy.
-    pub(super) fn start_twins(&self, plan: &Plan) -> anyhow::Result<()> {
-        let layout = &self.layout;
-        lay_out(&self.folder, layout, &self.secrets, plan)?;
-        if plan.bucket {
-            let recipe = seaweed::recipe(layout, &self.secrets);
-            self.add(Server::Bucket, recipe, &[layout.bucket_gate()])?;
-            self.set(&[Server::Bucket], State::Up)?;
-            self.until(&[Server::Bucket], || seaweed::prepare(layout))?;
-        }
-        for index in 0..plan.relays {
-            let (relay, door) = (Server::Relay(index), layout.door(site_of(index)));
-            self.add(relay, Recipe::of_relay(&self.kinfold, Vec::new()), &[layout.twins(index)])?;
-            self.network.lead(door, relay, layout.relay(index));
-        }
-        self.set_relays(plan.relays)
-    }
-
     /// Kills relays, and leaves each only its keys, its settings and its layout.
     pub fn empty(&self, relays: &[Server]) -> anyhow::Result<()> {
         self.set(relays, State::Down)?;
@@ -112,9 +93,9 @@ impl Service {
 
 impl Recipe {
     /// `kinfold relay`, with the settings in its folder.
-    pub(super) fn of_relay(kinfold: &std::path::Path, files: Vec<(&str, String)>) -> Self {
-        let mut recipe = Self::new(&format!("relay --config {SETTINGS}"), files);
+    pub(super) fn of_relay(kinfold: &Path) -> Self {
+        let mut recipe = Self::new(&format!("relay --config {SETTINGS}"), Vec::new());
         recipe.words.insert(0, kinfold.display().to_string());
-        Self { keeps_root: true, ..recipe }
+        recipe
     }
 }

@@ -27,17 +27,14 @@ const POLL: Duration = Duration::from_millis(100);
 pub struct Serve {
     /// The service's folder. One that was made before is started again
     dir: PathBuf,
-    /// The parts of its store, each with a copy in every site
+    /// Its cells, each with a relay in every site
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=CELLS_MAX))]
     cells: u16,
-    /// Its relays. With 0, only the databases and the S3 server run
+    /// Its relays. Each cell takes three, even if this is less
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(..=256))]
     relays: u16,
-    /// Keep the cells on the disks of three relays each, and not in PostgreSQL
+    /// Also run an S3 server for large values. That needs SeaweedFS
     #[arg(long)]
-    twins: bool,
-    /// With `--twins`, also run an S3 server for large values. That needs SeaweedFS
-    #[arg(long, requires = "twins")]
     bucket: bool,
     /// Also stop when standard input ends, and so when a parent that holds it dies
     #[arg(long)]
@@ -47,7 +44,7 @@ pub struct Serve {
 /// The command line of `kinfold fleet site`.
 #[derive(Debug, clap::Args)]
 pub struct Strike {
-    /// The service's folder. That of `kinfold up DIR` is DIR/service
+    /// The service's folder
     dir: PathBuf,
     /// The site: 0, 1 or 2
     #[arg(value_parser = value_parser!(u8).range(..SITES as i64))]
@@ -73,12 +70,7 @@ impl Serve {
     /// Prints the service's contact once it is ready.
     pub fn run(self) -> anyhow::Result<()> {
         let (cells, relays) = (self.cells.into(), usize::from(self.relays));
-        let plan = match self.twins {
-            true => {
-                Plan { bucket: self.bucket, ..Plan::of_twins(cells, relays.max(SITES * cells)) }
-            }
-            false => Plan::new(cells, relays),
-        };
+        let plan = Plan { bucket: self.bucket, ..Plan::of_twins(cells, relays.max(SITES * cells)) };
         let service = Service::start(&env::current_exe()?, &self.dir, plan)?;
         // Until here a signal ends this process at once, and the wardens clean up after it.
         let stopped = Arc::new(AtomicBool::new(false));
@@ -88,7 +80,6 @@ impl Serve {
         let input = self
             .until_stdin_ends
             .then(|| thread::spawn(|| io::copy(&mut io::stdin(), &mut io::sink())));
-        service.relay_settings(0)?;
         env::set_current_dir(&self.dir)?;
         // An earlier start may have left one.
         let _ = fs::remove_file(CONTROL);

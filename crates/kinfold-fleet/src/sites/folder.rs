@@ -7,11 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::secrets::Secrets;
 use super::{Layout, Server};
 use crate::lock::Lock;
 
-/// It holds passwords, so the folder is for its owner alone.
+/// It holds a secret, so the folder is for its owner alone.
 const MEMORY: &str = "service.json";
 /// `kinfold service init` locks the folder itself.
 const LOCK: &str = "service.lock";
@@ -26,7 +25,7 @@ pub struct Folder {
 #[derive(Serialize, Deserialize)]
 pub struct Memory {
     pub layout: Layout,
-    pub secrets: Secrets,
+    pub bucket_secret: String,
 }
 
 impl Folder {
@@ -44,9 +43,10 @@ impl Folder {
         path.exists().then(read).transpose().with_context(|| format!("cannot read {path:?}"))
     }
 
-    pub fn remember(&self, layout: Layout, secrets: Secrets) -> anyhow::Result<Memory> {
-        let memory = Memory { layout, secrets };
-        fs::write(self.authority(), &memory.secrets.authority)?;
+    pub fn remember(&self, layout: Layout) -> anyhow::Result<Memory> {
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
+        let memory = Memory { layout, bucket_secret: hex::encode(secret) };
         let file = tempfile::NamedTempFile::new_in(&self.path)?;
         serde_json::to_writer_pretty(&file, &memory)?;
         file.persist(self.path.join(MEMORY))?.sync_all()?;
@@ -59,10 +59,6 @@ impl Folder {
 
     pub fn of(&self, server: Server) -> PathBuf {
         self.path.join(server.to_string())
-    }
-
-    pub fn authority(&self) -> PathBuf {
-        self.path.join("ca.pem")
     }
 
     pub fn description(&self) -> PathBuf {

@@ -10,17 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::relaying::{SITES, site_of};
 
-/// What settings files call the sites.
-pub const SITE_NAMES: [&str; SITES] = ["a", "b", "c"];
-
-/// One program of a service, with all the processes that it starts.
+/// One program of a service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs)]
 pub enum Server {
-    /// The etcd of this site.
-    Etcd(usize),
-    /// One copy of a cell: Patroni and its PostgreSQL.
-    Copy { cell: usize, site: usize },
     /// The relay with this index.
     Relay(usize),
     /// The S3 server, which is in no site.
@@ -51,7 +43,6 @@ impl Server {
     /// The site that it is in.
     pub fn site(self) -> Option<usize> {
         match self {
-            Self::Etcd(site) | Self::Copy { site, .. } => Some(site),
             Self::Relay(index) => Some(site_of(index)),
             Self::Bucket => None,
         }
@@ -61,17 +52,10 @@ impl Server {
 impl fmt::Display for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Etcd(site) => write!(f, "etcd-{}", SITE_NAMES[site]),
-            Self::Copy { cell, site } => write!(f, "{}-{}", cell_name(cell), SITE_NAMES[site]),
             Self::Relay(index) => write!(f, "relay-{index}"),
             Self::Bucket => write!(f, "bucket"),
         }
     }
-}
-
-/// What settings files call a cell.
-pub fn cell_name(cell: usize) -> String {
-    format!("cell{cell}")
 }
 
 impl Layout {
@@ -99,11 +83,6 @@ impl Layout {
         self.port(server, 0, 0).inner.ip()
     }
 
-    /// Those of all servers that have a certificate.
-    pub(super) fn hosts(&self) -> impl Iterator<Item = IpAddr> {
-        self.sites.iter().map(|&it| it.into()).chain(self.listed.values().map(SocketAddr::ip))
-    }
-
     /// Where phones reach a site's relays.
     pub fn door(&self, site: usize) -> SocketAddr {
         (self.sites[site], 7500).into()
@@ -114,26 +93,6 @@ impl Layout {
         let outer =
             if self.listed.is_empty() { (self.bucket.ip(), 7500).into() } else { self.bucket };
         Port { inner: self.bucket, outer }
-    }
-
-    /// Where a site's Patronis reach its etcd.
-    pub fn etcd_clients(&self, site: usize) -> SocketAddr {
-        self.port(Server::Etcd(site), 0, 7501).inner
-    }
-
-    /// Where a site's etcd meets the others.
-    pub fn etcd_peers(&self, site: usize) -> Port {
-        self.port(Server::Etcd(site), 1, 7502)
-    }
-
-    /// One copy's PostgreSQL.
-    pub fn postgres(&self, cell: usize, site: usize) -> Port {
-        self.port(Server::Copy { cell, site }, 0, 7510 + 4 * cell)
-    }
-
-    /// One copy's Patroni.
-    pub fn patroni(&self, cell: usize, site: usize) -> Port {
-        self.port(Server::Copy { cell, site }, 1, 7512 + 4 * cell)
     }
 
     /// Where a relay listens, behind its site's door.

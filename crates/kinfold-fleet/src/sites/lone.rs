@@ -14,7 +14,7 @@ use super::folder::Folder;
 use super::launch::await_step;
 use super::recipe::Recipe;
 use super::warden::{Order, Warden};
-use super::{Layout, Plan, Secrets, Server, ask_relay, cells, programs, seaweed};
+use super::{Layout, Plan, Server, ask_relay, cells, programs, seaweed};
 use crate::run::usage::Usage;
 
 /// The name and text of each file in the folder that `kinfold service init` makes for a relay.
@@ -36,13 +36,11 @@ impl<'a> Lone<'a> {
     pub fn bucket(dir: &Path, layout: &'a Layout, plan: &Plan, key: &str) -> anyhow::Result<Self> {
         programs::check_bucket()?;
         let folder = Folder::claim(dir)?;
-        let secrets = match folder.recall()? {
-            Some(memory) => memory.secrets,
-            None => folder.remember(layout.clone(), Secrets::new(layout)?)?.secrets,
-        };
+        let secret =
+            folder.recall()?.map_or_else(|| folder.remember(layout.clone()), Ok)?.bucket_secret;
         fs::write(folder.key_file(), key)?;
-        cells::lay_out(&folder, layout, &secrets, plan)?;
-        Self::new(Server::Bucket, layout, seaweed::recipe(layout, &secrets), folder)
+        cells::lay_out(&folder, layout, &secret, plan)?;
+        Self::new(Server::Bucket, layout, seaweed::recipe(layout, &secret), folder)
     }
 
     /// A relay, which does not run yet. It keeps any files of an earlier start that `files` lacks.
@@ -52,7 +50,7 @@ impl<'a> Lone<'a> {
         index: usize,
         files: Files,
     ) -> anyhow::Result<Self> {
-        let recipe = Recipe { files, ..Recipe::of_relay(&std::env::current_exe()?, Vec::new()) };
+        let recipe = Recipe { files, ..Recipe::of_relay(&std::env::current_exe()?) };
         Self::new(Server::Relay(index), layout, recipe, Folder::claim(dir)?)
     }
 
@@ -83,12 +81,12 @@ impl<'a> Lone<'a> {
     /// Starts it, and waits until an S3 server has its bucket.
     pub fn start(&self) -> anyhow::Result<()> {
         self.run()?;
-        let exits = || Ok((self.warden.lock().ask(&Order::Report)?.exits, self.server));
+        let exits = || Ok(self.warden.lock().ask(&Order::Report)?.exits);
         let step = || match self.server {
             Server::Relay(index) => ask_relay(self.layout, index, "metrics").map(drop),
-            _ => seaweed::prepare(self.layout),
+            Server::Bucket => seaweed::prepare(self.layout),
         };
-        await_step(&self.folder, step, exits)
+        await_step((&self.folder, self.server), step, exits)
     }
 
     /// Lets it run, whether it is dead or frozen.

@@ -1,13 +1,13 @@
 //! A service in three sites, on one machine and on its real programs.
 //!
-//! Each site has some relays behind one **door**, its load balancer. They are twins, or share PostgreSQL: then
-//! the site also has an etcd and a copy of each cell. The S3 server is in no site. `fleet run` and the tests start it here.
+//! Each site has some relays behind one **door**, its load balancer. The S3 server is in no site. `fleet run` and the
+//! tests start it here.
 //!
 //! | Part | Job |
 //! | --- | --- |
 //! | `layout` | Names the servers, and gives each its addresses. |
-//! | `cells` | Lays twins out, and empties, copies and puts back their disks. |
-//! | `etcd`, `postgres`, `seaweed`, `relay` | Turn a layout into each server's `recipe`. They assume no loopback. |
+//! | `cells` | Lays the relays out, and empties, copies and puts back their disks. |
+//! | `seaweed` | The `recipe` of the S3 server. |
 //! | `warden` | Runs, freezes, kills and measures one server. |
 //! | `network` | Carries or loses the packets between them. |
 //! | `launch` | Starts them in order. |
@@ -15,20 +15,16 @@
 
 mod cells;
 pub(crate) mod command;
-mod etcd;
-pub(crate) mod family;
+pub mod family;
 mod folder;
 mod launch;
 mod layout;
 mod layouts;
 pub(crate) mod lone;
 pub(crate) mod network;
-mod postgres;
 mod programs;
 mod recipe;
-mod relay;
 mod seaweed;
-mod secrets;
 pub(crate) mod warden;
 
 use std::collections::BTreeMap;
@@ -46,10 +42,7 @@ pub use self::layouts::Balancing;
 use self::network::Network;
 pub use self::network::PhoneTraffic;
 use self::recipe::Recipe;
-use self::relay::Routes;
-pub(crate) use self::secrets::Secrets;
 use self::warden::{Order, Warden};
-use crate::relaying::SITES;
 use crate::run::snapshot::Snapshot;
 use crate::run::usage::Usage;
 
@@ -58,23 +51,12 @@ use crate::run::usage::Usage;
 pub struct Plan {
     /// How many cells it has.
     pub cells: usize,
-    /// What keeps them.
-    pub store: Store,
-    /// Its relays. With none, the databases are left empty.
+    /// Its relays: three for each cell, and any that only forward.
     pub relays: usize,
     /// Whether it has an S3 server. Without one, large values stay in the cells.
     pub bucket: bool,
     /// Added to each relay's settings.
     pub relay_settings: toml::Table,
-}
-
-/// What keeps a service's cells.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Store {
-    /// The relays' own disks.
-    Twins,
-    /// PostgreSQL, under Patroni and etcd.
-    Postgres,
 }
 
 /// How a server is.
@@ -93,10 +75,7 @@ pub enum State {
 /// A running service. All its processes end when it is dropped, or when this process dies.
 pub struct Service {
     kinfold: PathBuf,
-    store: Store,
     layout: Layout,
-    secrets: Secrets,
-    relay_settings: toml::Table,
     slots: Mutex<BTreeMap<Server, Slot>>,
     network: Network,
     folder: Folder,
@@ -106,27 +85,13 @@ pub struct Service {
 struct Slot {
     warden: Warden,
     recipe: Recipe,
-    /// Only a relay has any.
-    routes: Routes,
-    has_run: bool,
     snapshot: Snapshot,
 }
 
 impl Plan {
-    /// Twins with no bucket, and the relays' usual settings.
+    /// With no bucket, and the relays' usual settings.
     pub fn of_twins(cells: usize, relays: usize) -> Self {
-        Self { store: Store::Twins, bucket: false, ..Self::new(cells, relays) }
-    }
-
-    /// On PostgreSQL, with a bucket and those settings.
-    pub fn new(cells: usize, relays: usize) -> Self {
-        Self {
-            cells,
-            store: Store::Postgres,
-            relays,
-            bucket: true,
-            relay_settings: toml::Table::new(),
-        }
+        Self { cells, relays, bucket: false, relay_settings: toml::Table::new() }
     }
 }
 
@@ -148,11 +113,6 @@ impl Service {
         let key = PeerKey(kinfold::open_key_file(&self.folder.key_file())?.public());
         let address = sites.iter().map(|site| self.layout.door(*site)).join("+");
         Ok(Contact { key, address: Some(address) })
-    }
-
-    /// What keeps its cells.
-    pub fn store(&self) -> Store {
-        self.store
     }
 
     /// Where its servers listen.
@@ -180,7 +140,6 @@ impl Service {
         self.network.set(servers, state).context("cannot change the network")?;
         if state.is_running() {
             return self.each(servers, |server, slot| {
-                slot.has_run = true;
                 slot.recipe.write(&self.folder(server))?;
                 slot.warden.ask(&Order::Run(slot.recipe.clone(), self.folder(server))).map(drop)
             });
@@ -189,26 +148,9 @@ impl Service {
         if state == State::Down { self.tell(servers, &Order::Kill) } else { Ok(()) }
     }
 
-    /// Changes every server of a site. A relay that only has settings is not started, but its gates change too.
+    /// Changes every relay of a site.
     pub fn set_site(&self, site: usize, state: State) -> anyhow::Result<()> {
-        let mut servers = self.servers(|server| server.site() == Some(site));
-        self.network.set(&servers, state).context("cannot change the network")?;
-        servers.retain(|server| self.slots.lock()[server].has_run);
-        self.set(&servers, state)
-    }
-
-    /// The site of a cell's primary. A copy that is cut off does not count.
-    pub fn primary(&self, cell: usize) -> anyhow::Result<usize> {
-        let is_up = |&site: &usize| self.network.state(Server::Copy { cell, site }) == State::Up;
-        let ask = |site| self.query(cell, site, postgres::ADMIN, "SELECT pg_is_in_recovery()");
-        let found = (0..SITES).filter(is_up).find(|site| ask(*site).is_ok_and(|it| it == "f"));
-        found.with_context(|| format!("cell {cell} has no primary"))
-    }
-
-    /// Runs SQL as the superuser in the relays' database, on a cell's primary. Returns a line for
-    /// each row, with `|` between its values.
-    pub fn sql(&self, cell: usize, statement: &str) -> anyhow::Result<String> {
-        self.query(cell, self.primary(cell)?, postgres::RELAYS, statement)
+        self.set(&self.servers(|server| server.site() == Some(site)), state)
     }
 
     /// What a relay answers at `path`, such as `metrics` or `health`.
@@ -233,11 +175,6 @@ impl Service {
     /// What has come in through the doors.
     pub fn phone_traffic(&self) -> PhoneTraffic {
         self.network.phone_traffic()
-    }
-
-    fn query(&self, cell: usize, site: usize, name: &str, sql: &str) -> anyhow::Result<String> {
-        let address = self.layout.postgres(cell, site).inner;
-        postgres::query(address, &self.secrets, &self.folder.authority(), name, sql)
     }
 
     fn tell(&self, servers: &[Server], order: &Order) -> anyhow::Result<()> {

@@ -36,7 +36,7 @@ const HEAL_POLL: (Duration, usize) = (Duration::from_millis(500), 240);
 pub enum Dialler {
     Phones,
     Server(Server),
-    /// Any etcd, copy or twin. Which one is looked up for each connection.
+    /// Any relay. Which one is looked up for each connection.
     Peers,
 }
 
@@ -150,8 +150,7 @@ impl Network {
         self.set(&[], State::Up)
     }
 
-    /// The bytes that a server has sent. Those of an etcd or a copy are only its answers, which
-    /// include the log that it streams to the others.
+    /// The bytes that a server has sent.
     pub fn sent_bytes(&self, server: Server) -> u64 {
         self.shared.map.lock().meter(server).load(Relaxed)
     }
@@ -228,7 +227,7 @@ impl Shared {
                 self.phone_connections.fetch_add(1, Relaxed);
                 self.phone_bytes.clone()
             }
-            Dialler::Server(relay @ Server::Relay(_)) => self.map.lock().meter(relay),
+            Dialler::Server(relay) => self.map.lock().meter(relay),
             _ => Arc::default(),
         };
         let answered = self.map.lock().meter(flow.target);
@@ -337,19 +336,19 @@ mod tests {
 
     #[test]
     fn a_cut_loses_packets_between_sites_until_it_heals() {
-        let (network, copy) = (Network::new().unwrap(), Server::Copy { cell: 0, site: 0 });
+        let (network, twin) = (Network::new().unwrap(), Server::Relay(3));
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
         let server = TcpListener::bind(any).unwrap();
-        network.add(copy, rustix::process::getpid());
+        network.add(twin, rustix::process::getpid());
         let [inside, outside, doomed] = [0, 1, 2].map(|relay| {
             let gate = network.open(any, Dialler::Server(Server::Relay(relay))).unwrap();
-            network.lead(gate, copy, server.local_addr().unwrap());
+            network.lead(gate, twin, server.local_addr().unwrap());
             (TcpStream::connect(gate).unwrap(), server.accept().unwrap().0)
         });
         let send = |ends: &(TcpStream, TcpStream)| (&ends.0).write_all(b"x").unwrap();
         let receive = |ends: &(TcpStream, TcpStream)| (&ends.1).read_exact(&mut [0]).unwrap();
 
-        network.set(&[copy], State::Cut).unwrap();
+        network.set(&[twin], State::Cut).unwrap();
         let patience = Duration::from_millis(300);
         SockRef::from(&doomed.0).set_tcp_user_timeout(Some(patience)).unwrap();
         [&inside, &outside, &doomed].into_iter().for_each(send);
@@ -359,7 +358,7 @@ mod tests {
         let dial = TcpStream::connect_timeout(&outside.0.peer_addr().unwrap(), patience);
         assert_eq!(dial.unwrap_err().kind(), io::ErrorKind::TimedOut);
 
-        network.set(&[copy], State::Up).unwrap();
+        network.set(&[twin], State::Up).unwrap();
         receive(&outside);
     }
 }

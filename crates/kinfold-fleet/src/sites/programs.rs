@@ -1,4 +1,4 @@
-//! The other programs that a service needs.
+//! Running a service's programs.
 
 use std::env;
 use std::path::PathBuf;
@@ -8,32 +8,20 @@ use anyhow::{Context, ensure};
 use itertools::Itertools;
 
 const INSTALL: &str = "\
-A service needs PostgreSQL, Patroni, etcd and SeaweedFS. To install them in DIR, without root:
-    micromamba create -y -p DIR -c conda-forge postgresql=18 etcd seaweedfs python=3.12 pip psycopg2
-    DIR/bin/python -m pip install 'patroni[etcd3]'
-Then add DIR/bin to PATH. To get micromamba, see https://mamba.readthedocs.io";
-
-const INSTALL_BUCKET: &str = "\
 The S3 server is SeaweedFS. To install it in DIR, without root:
     micromamba create -y -p DIR -c conda-forge seaweedfs
 Then add DIR/bin to PATH. To get micromamba, see https://mamba.readthedocs.io";
 
-/// All that a server learns of this process's environment. A proxy, or a setting of PostgreSQL, etcd
-/// or AWS, could send it to another machine.
+/// All that a server learns of this process's environment. A proxy, or a setting of AWS,
+/// could send it to another machine.
 const INHERITED: [&str; 3] = ["PATH", "KINFOLD_LOG", "RUST_BACKTRACE"];
 
-/// Fails, and says how to install them, if any program is not on `PATH`.
-pub fn check() -> anyhow::Result<()> {
-    ensure!(cfg!(target_os = "linux"), "a service on one machine needs Linux");
-    let needed = ["postgres", "initdb", "psql", "patroni", "etcd", "etcdctl"];
-    let missing = needed.into_iter().filter(|name| !is_on_path(name)).join(", ");
-    ensure!(missing.is_empty(), "not found on PATH: {missing}\n{INSTALL}");
-    Ok(())
-}
-
-/// The same for the S3 server.
+/// Fails, and says how to install it, if the S3 server is not on `PATH`.
 pub fn check_bucket() -> anyhow::Result<()> {
-    ensure!(is_on_path("weed"), "not found on PATH: weed\n{INSTALL_BUCKET}");
+    ensure!(
+        path().any(|folder| folder.join("weed").is_file()),
+        "not found on PATH: weed\n{INSTALL}"
+    );
     Ok(())
 }
 
@@ -53,10 +41,6 @@ pub fn output(command: &mut Command) -> anyhow::Result<String> {
     let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
     ensure!(output.status.success(), "{program} failed: {}", text(&output.stderr));
     Ok(text(&output.stdout))
-}
-
-fn is_on_path(name: &str) -> bool {
-    path().any(|folder| folder.join(name).is_file())
 }
 
 /// The folders of `PATH`, by names that hold in a server's own folder too.

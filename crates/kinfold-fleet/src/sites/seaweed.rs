@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use serde_json::json;
 
 use super::recipe::Recipe;
-use super::secrets::Secrets;
 use super::{Layout, http};
 
 /// The name of the bucket, and the id of the key that opens it.
@@ -15,7 +14,7 @@ const PARTS: [&str; 4] = ["s3", "filer", "master", "volume"];
 /// Too many to be kept beside the file's name.
 const PROBE_BYTES: usize = 4096;
 
-pub fn recipe(layout: &Layout, secrets: &Secrets) -> Recipe {
+pub fn recipe(layout: &Layout, secret: &str) -> Recipe {
     let ip = layout.bucket.ip();
     let mut line = format!(
         "weed server -dir=. -ip={ip} -ip.bind={ip} -master.telemetry=false
@@ -30,7 +29,7 @@ pub fn recipe(layout: &Layout, secrets: &Secrets) -> Recipe {
         litter.push(format!("/tmp/seaweedfs-{part}-grpc-{grpc}.sock").into());
     }
     let actions = ["Read", "Write", "List"].map(|action| format!("{action}:{NAME}"));
-    let keys = [json!({ "accessKey": NAME, "secretKey": secrets.bucket_secret })];
+    let keys = [json!({ "accessKey": NAME, "secretKey": secret })];
     let users =
         json!({ "identities": [{ "name": NAME, "credentials": keys, "actions": actions }] });
     Recipe { litter, ..Recipe::new(&line, vec![("s3.json", users.to_string())]) }

@@ -1,8 +1,6 @@
 //! A warden: the process that keeps one server, as a service manager would.
 //!
-//! Patroni leaves PostgreSQL an orphan. The warden adopts it, so all of a server's processes are
-//! its descendants, and it needs no name or pid file to find them. It ends them when its input
-//! closes, and so however its own parent dies.
+//! It ends the server when its input closes, and so however its own parent dies.
 
 use std::io::{self, BufReader};
 use std::os::unix::process::CommandExt;
@@ -28,8 +26,6 @@ use crate::run::usage::Usage;
 const TICK: Duration = Duration::from_millis(250);
 /// How long after a server's own exit it is started again.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-/// How long PostgreSQL gets to give back its shared memory, when the service ends.
-const FAREWELL: Duration = Duration::from_secs(2);
 /// How long a server gets after SIGTERM, as under systemd.
 const STOP_PATIENCE: Duration = Duration::from_secs(90);
 
@@ -105,8 +101,6 @@ impl Drop for Warden {
 
 /// The body of a warden's process.
 pub fn serve() -> anyhow::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::process::set_child_subreaper(Some(getpid()))?;
     let signalled = Arc::new(AtomicBool::new(false));
     for signal in [SIGHUP, SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, signalled.clone())?;
@@ -194,13 +188,8 @@ impl Ward {
     fn stop(&mut self) {
         self.should_run = false;
         self.first.into_iter().for_each(|first| signal(first, Signal::TERM));
-        self.kill_after(STOP_PATIENCE);
-    }
-
-    /// Kills whatever has not ended by itself in this time.
-    fn kill_after(&mut self, patience: Duration) {
         let start = Instant::now();
-        while self.bury() && start.elapsed() < patience {
+        while self.bury() && start.elapsed() < STOP_PATIENCE {
             thread::sleep(Duration::from_millis(10));
         }
         self.kill();
@@ -219,13 +208,7 @@ impl Ward {
 
 impl Drop for Ward {
     fn drop(&mut self) {
-        // A PostgreSQL that is killed leaves a segment of System V memory, until its next start.
-        self.freeze();
-        for child in family::children(getpid()) {
-            signal(child, if self.first == Some(child) { Signal::KILL } else { Signal::QUIT });
-        }
-        signal_all(Signal::CONT);
-        self.kill_after(FAREWELL);
+        self.kill();
     }
 }
 

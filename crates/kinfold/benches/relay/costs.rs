@@ -1,7 +1,7 @@
 //! The CPU of all servers together, for a returning guardian and for a save.
 //!
 //! They are two relays of one core each. With the path of the `kinfold` program they are a service of one cell and
-//! three relays. With `postgres` after that, it needs the programs of `./test-service` on PATH.
+//! three relays.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};

@@ -4,9 +4,9 @@
 //!     cargo bench -p kinfold --bench relay -- cores [CORES]
 //!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
 //!     cargo bench -p kinfold --bench relay -- slow [PHONES]
-//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM [postgres]]]
-//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [postgres]]]
-//!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM [postgres]
+//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM]]
+//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM]]
+//!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
@@ -28,6 +28,7 @@ mod pauses;
 #[path = "../network/process.rs"]
 mod process;
 mod servers;
+mod sites;
 #[path = "../size/mod.rs"]
 mod size;
 mod slow;
@@ -43,7 +44,6 @@ use kinfold::Contact;
 use kinfold::limits::Limits;
 use kinfold::puppets::{Band, Call, GUARDIANS, JOURNALS};
 use kinfold_fleet::ports::Ports;
-use kinfold_fleet::sites::Store;
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -100,9 +100,7 @@ fn main() {
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");
     pin(&cores[RELAY_CORES_MAX..]);
     let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
-    let is_postgres = arguments.get(3).is_some_and(|word| word == "postgres");
-    let store = if is_postgres { Store::Postgres } else { Store::Twins };
-    let program = arguments.get(2).map(|path| (Path::new(path), store));
+    let program = arguments.get(2).map(Path::new);
     match arguments.first().map(String::as_str) {
         Some("overload") => bench.overload(arguments[1..].iter().map(number)),
         Some("cores") => bench.one_storm(count_or(1)),

@@ -5,30 +5,27 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use kinfold::Contact;
-use kinfold_fleet::sites::{self, Plan, Service, State, Store};
+use kinfold_fleet::relaying::SITES;
 
 use super::load::below;
+use super::sites::Sites;
 use super::{Bench, RELAY_CORES_MAX, Server};
 
-const SERVICE_RELAYS: usize = 3;
-/// Three larger caches would hold all that the benchmark stores.
-const SERVICE_CACHE_BYTES: i64 = 64 << 20;
-
-/// The `kinfold` program that runs a service, and what keeps its cell.
-pub type Program<'a> = Option<(&'a Path, Store)>;
+/// The `kinfold` program that runs a service.
+pub type Program<'a> = Option<&'a Path>;
 
 pub enum Servers {
     Folders(Vec<Server>),
-    Service(Box<Service>),
+    Service(Sites),
 }
 
 /// What they have used so far.
 #[derive(Default)]
 pub struct Used {
     relays_s: f64,
-    /// Each copy's PostgreSQL and Patroni, the primary first.
+    /// Each copy of the database that a service of 0.9.0 has.
     copies_s: Vec<f64>,
-    /// To the folders, or to the primary's log. Twins count neither these nor the commits.
+    /// A service counts neither these nor the commits.
     written_bytes: u64,
     commits: u64,
 }
@@ -36,17 +33,15 @@ pub struct Used {
 impl Servers {
     /// With the `kinfold` program it is a service. A relative path starts from the workspace.
     pub fn start(bench: &Bench, program: Program) -> Self {
-        let Some((program, store)) = program else {
+        let Some(program) = program else {
             let start = |name| bench.start_in(bench.home.join(name), true, 1);
             return Self::Folders(["first", "second"].map(start).into());
         };
-        // Under root, the databases run as another user.
+        // Under root, 0.9.0 runs its databases as another user.
         set_permissions(&bench.home, Permissions::from_mode(0o711)).unwrap();
         let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
-        let mut plan = Plan { bucket: false, store, ..Plan::new(1, SERVICE_RELAYS) };
-        plan.relay_settings.insert("cache_bytes".into(), SERVICE_CACHE_BYTES.into());
-        let start = || Service::start(&program, &bench.home.join("service"), plan);
-        Self::Service(bench.on_cores(RELAY_CORES_MAX, start).unwrap().into())
+        let start = || Sites::start(program, bench.home.join("service"));
+        Self::Service(bench.on_cores(RELAY_CORES_MAX, start))
     }
 
     /// One for each mailbox of a journal. The order of two relays, and a service's site, are drawn at random.
@@ -56,25 +51,17 @@ impl Servers {
                 let first = below(2) as usize;
                 [first, 1 - first].map(|index| relays[index].contact.clone()).into()
             }
-            Self::Service(service) => {
-                vec![service.contact_through(&[below(SERVICE_RELAYS as u64) as usize]).unwrap()]
-            }
+            Self::Service(sites) => vec![sites.contact_through(below(SITES as u64) as usize)],
         }
     }
 
-    /// Starts the relays afresh. A database's next write to each page then logs all of it, as most do in a large cell.
+    /// Starts the relays afresh.
     pub fn restart(self, bench: &Bench) -> Self {
-        let Self::Service(service) = &self else {
+        let Self::Service(sites) = &self else {
             drop(self);
             return Self::start(bench, None);
         };
-        let relays = service.servers(|it| matches!(it, sites::Server::Relay(_)));
-        service.set(&relays, State::Down).unwrap();
-        if service.store() == Store::Postgres {
-            service.sql(0, "vacuum; checkpoint").unwrap();
-        }
-        service.set(&relays, State::Up).unwrap();
-        (0..SERVICE_RELAYS).for_each(|relay| service.await_relay(relay).unwrap());
+        sites.restart();
         self
     }
 
@@ -89,20 +76,9 @@ impl Servers {
                     used.written_bytes += process.disk_bytes().1;
                 }
             }
-            Self::Service(service) => {
-                for (server, usage) in service.usage().unwrap() {
-                    match server {
-                        sites::Server::Relay(_) => used.relays_s += usage.cpu_seconds,
-                        sites::Server::Copy { .. } => used.copies_s.push(usage.cpu_seconds),
-                        _ => {}
-                    }
-                }
-                if service.store() == Store::Twins {
-                    return used;
-                }
-                let number = |sql| service.sql(0, sql).unwrap().parse().unwrap();
-                used.written_bytes = number("select pg_current_wal_lsn() - '0/0'");
-                used.commits = number("select sum(commits) from kinfold.writers");
+            Self::Service(sites) => {
+                used.relays_s = sites.cpu_seconds("relay-").iter().sum();
+                used.copies_s = sites.cpu_seconds("cell");
             }
         }
         used

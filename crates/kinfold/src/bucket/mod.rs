@@ -90,7 +90,6 @@ pub(crate) enum User {
     /// With the stamps that 0.9.0 has noted in its data folder.
     Separate(Vec<Stamp>),
     Twin(Cell, Site),
-    OnPostgres,
 }
 
 struct Shared {

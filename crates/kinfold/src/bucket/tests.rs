@@ -134,20 +134,13 @@ fn warrants_and_their_waits_are_read_as_they_were_left() {
 
 #[test]
 fn the_objects_of_0_8_0_belong_to_the_store_that_was_not_copied_since() {
-    let second = |it: u64| (it << 31) + 5;
-    for (user, original, copy) in
-        [(User::Separate(Vec::new()), 0, COPY), (User::OnPostgres, second(1000), second(1001))]
-    {
-        let folder = Folder::new();
-        folder.write("markers/0123456789abcdef", "kinfold\n");
-        let marker = fs::File::open(folder.path("markers/0123456789abcdef")).unwrap();
-        marker.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1000)).unwrap();
-        folder.write(&format!("objects/01/{ID}/0909090909090909"), "bodies");
-        let bucket = folder.open(copy);
-        let client = used_by(&bucket, user);
-        assert_eq!(left_by(&client, copy), [[9; 8]].into());
-        assert_eq!(left_by(&client, original), [].into());
-    }
+    let folder = Folder::new();
+    folder.write("markers/0123456789abcdef", "kinfold\n");
+    folder.write(&format!("objects/01/{ID}/0909090909090909"), "bodies");
+    let bucket = folder.open(COPY);
+    let client = used_by(&bucket, User::Separate(Vec::new()));
+    assert_eq!(left_by(&client, COPY), [[9; 8]].into());
+    assert_eq!(left_by(&client, 0), [].into());
 }
 
 /// A link to itself fails each call, as a dead mount does.

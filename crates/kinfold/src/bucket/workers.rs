@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use kinfold_core::{Bucket, JournalId, Mailboxes, Time};
+use kinfold_core::{Bucket, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Client, Trouble, User, identify};
 use crate::files::cannot;
-use crate::service::{Postgres, samples};
 use crate::{Error, Result};
 
 /// Each holds one object in memory at most.
@@ -22,9 +21,6 @@ const WATCH_TURNS: u32 = 10;
 /// The objects are listed in 256 slices, one in each such period: all in under two days.
 const SLICE_S: u64 = 600;
 
-/// For so many turns, a new service's other relays wait for the first one's marker.
-const MARKER_TURNS: u32 = 20;
-
 /// What the workers need of the relay. They let go of it soon after they are stopped.
 pub(crate) trait Employer: Send + Sync + 'static {
     fn mailboxes(&self) -> &Mailboxes;
@@ -34,29 +30,17 @@ pub(crate) trait Employer: Send + Sync + 'static {
 }
 
 impl Client {
-    /// A relay with no mailboxes marks its bucket. In a service only the first does, since the others may see another folder.
-    pub fn mark_if_first(&self, mailboxes: &Mailboxes, cells: Option<&Postgres>) -> Result<()> {
-        let generations = Vec::from_iter(samples().map(|id| mailboxes.generation(id)));
-        if mailboxes.next_journal(None) != Ok(None) || (cells.is_some() && generations.contains(&0))
-        {
+    /// A relay with no mailboxes marks its bucket.
+    pub fn mark_if_first(&self, mailboxes: &Mailboxes) -> Result<()> {
+        if mailboxes.next_journal(None) != Ok(None) {
             return Ok(());
         }
         self.await_name();
-        let is_unmarked = || match self.check() {
-            Err(Trouble::Unmarked) => Ok(true),
-            checked => checked.map(|()| false).map_err(|trouble| self.error(&trouble)),
+        let marked = match self.check() {
+            Ok(()) | Err(Trouble::Unmarked) => self.mark_if_new(&[mailboxes.generation()]),
+            failed => failed,
         };
-        // A wrong setting must not use up the service's one turn.
-        is_unmarked()?;
-        if cells.map_or(Ok(true), Postgres::note_marked)? {
-            return self.mark_if_new(&generations).map_err(|trouble| self.error(&trouble));
-        }
-        for _ in 0..MARKER_TURNS {
-            if !is_unmarked()? || !self.rest(WATCH_TURN) {
-                break;
-            }
-        }
-        Ok(())
+        marked.map_err(|trouble| self.error(&trouble))
     }
 
     /// The first check. It fails on a wrong setting. A bucket that is only out of reach stops just a
@@ -107,9 +91,7 @@ impl Client {
         let (mailboxes, mut noted) = (relay.mailboxes(), Vec::new());
         while self.rest(WATCH_TURN) {
             mailboxes.patrol(&|| relay.now())?;
-            // A disk of a cell has one generation for all its journals.
-            let (own, met) =
-                (mailboxes.generation(JournalId::default()), mailboxes.generations_met());
+            let (own, met) = (mailboxes.generation(), mailboxes.generations_met());
             if met != noted
                 && self.is_up()
                 && self.shared.runtime.block_on(self.note_met(own, &met)).is_ok()
@@ -145,7 +127,7 @@ impl Client {
     fn find_strays(&self, relay: &dyn Employer) -> Result<()> {
         let mut slice = (relay.now().wall_s / SLICE_S) as u8;
         while self.rest(Duration::from_secs(SLICE_S - relay.now().wall_s % SLICE_S)) {
-            if self.is_up() && relay.mailboxes().leads_any() {
+            if self.is_up() {
                 self.look_through(slice, relay)?;
             }
             slice = slice.wrapping_add(1);

@@ -10,8 +10,7 @@ use kinfold_core::ObjectName;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::marker::text_of;
-use super::{ANSWER_WAIT, Client, Trouble, User};
-use crate::service::began_s;
+use super::{ANSWER_WAIT, Client, Trouble};
 
 pub(super) type Tag = [u8; 4];
 
@@ -81,9 +80,6 @@ impl Client {
             let text = self.within(ANSWER_WAIT, text_of(self.objects().await?, &marker)).await?;
             let is_owner = match &*text {
                 // It names no owner, so it is that of the store which has not been copied since.
-                OLD_MARKER if matches!(*self.user, User::OnPostgres) => {
-                    began_s(generation) as i64 <= marker.last_modified.timestamp()
-                }
                 OLD_MARKER => generation == 0,
                 text => tags.iter().any(|tag| text.lines().contains(&&*hex::encode(tag))),
             };

@@ -33,9 +33,6 @@ impl CellsOptions {
     /// Refuses the relay's other settings if they do not go with cells.
     pub(crate) fn check(&self, relay: &RelayOptions) -> Result<()> {
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
-        if relay.service.is_some() {
-            return invalid("give either `[cells]`, or `[service]` for PostgreSQL, and not both");
-        }
         if relay.bucket.as_ref().is_some_and(|bucket| bucket.keep == Keep::UntilHeld) {
             return invalid(
                 "`keep = \"until_held\"` does not go with `[cells]`: a relay that has dropped \

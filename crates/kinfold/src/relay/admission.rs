@@ -1,7 +1,6 @@
 //! Who may found a mailbox: the setting, and the files of admitted and of banned journals.
 //!
 //! Both files have one journal's id on each line. They lie beside the key, so they outlast a wipe.
-//! A service keeps both lists in its cells instead, and copies of them in files, from which `init` fills a wiped cell.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -16,7 +15,6 @@ use super::RelayOptions;
 use super::supervisor::Service;
 use crate::cells::bans;
 use crate::files::{self, cannot};
-use crate::service::{Followed, List, Postgres};
 use crate::{Error, Result, lock_beside};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
@@ -34,15 +32,10 @@ pub enum Admission {
 
 impl RelayOptions {
     /// Bans a journal, or lifts its ban, and says whether that changed anything. A relay that runs
-    /// with these options follows within seconds, as do all relays of its service on PostgreSQL.
+    /// with these options follows within seconds.
     pub fn set_banned(&self, journal: JournalId, is_banned: bool) -> Result<bool> {
         if self.cells.is_some() {
             return Err(Error::Invalid("a service of cells takes bans from its `Operator`".into()));
-        }
-        if let Some(cells) = self.open_cells()? {
-            let changes = cells.set_listed(List::Banned, &[journal], is_banned)?;
-            self.keep_bans(|id| id == journal, is_banned.then_some(journal));
-            return Ok(changes);
         }
         let _only = lock_beside(&self.banned_path())?;
         let mut banned = read_whole(&self.banned_path())?;
@@ -74,63 +67,8 @@ impl RelayOptions {
         Ok([list(self.admitted_path())?, list(self.banned_path())?])
     }
 
-    /// Adds to the copy of a service's admitted journals, and returns all of it. The key's folder may be read-only.
-    pub(crate) fn keep_admitted(&self, more: &[JournalId]) -> Result<Vec<JournalId>> {
-        let only = lock_beside(&self.admitted_path());
-        let mut all = read_whole(&self.admitted_path())?;
-        let before = all.len();
-        all.extend(more);
-        if all.len() > before
-            && let Err(error) = only.and_then(|_only| write(&self.admitted_path(), &all))
-        {
-            tracing::warn!(%error, "a wiped cell will forget who needs no pass: set `admitted_file`");
-        }
-        Ok(Vec::from_iter(all))
-    }
-
-    /// The copy of a service's bans.
-    pub(crate) fn kept_bans(&self) -> Result<BTreeSet<JournalId>> {
-        read_whole(&self.kept_bans_path())
-    }
-
-    /// Whether that copy has ever had a ban.
-    pub(crate) fn has_kept_bans(&self) -> bool {
-        self.kept_bans_path().exists()
-    }
-
-    /// Has that copy say that of the journals for which `covers` holds, just these are `banned`.
-    pub(crate) fn keep_bans(
-        &self,
-        covers: impl Fn(JournalId) -> bool,
-        banned: impl IntoIterator<Item = JournalId>,
-    ) {
-        // Where no lock can be made, the copy cannot be written either, which is logged.
-        let _only = lock_beside(&self.kept_bans_path());
-        self.copy_bans(covers, banned);
-    }
-
-    /// The same for a relay, which must not wait for a command's lock. The key's folder may be read-only.
-    fn copy_bans(
-        &self,
-        covers: impl Fn(JournalId) -> bool,
-        banned: impl IntoIterator<Item = JournalId>,
-    ) {
-        let copied = self.kept_bans().and_then(|kept| {
-            let all = kept.iter().copied().filter(|id| !covers(*id)).chain(banned).collect();
-            if kept == all { Ok(()) } else { write(&self.kept_bans_path(), &all) }
-        });
-        if let Err(error) = copied {
-            tracing::warn!(%error, "this machine has no true copy of the bans: set `banned_file`");
-        }
-    }
-
     fn admitted_path(&self) -> PathBuf {
         self.admitted_file.clone().unwrap_or_else(|| self.key_file.with_added_extension("admitted"))
-    }
-
-    /// Not the file itself, which may be that of a separate relay that has yet to be imported.
-    fn kept_bans_path(&self) -> PathBuf {
-        self.banned_path().with_added_extension("service")
     }
 
     /// The copy that a relay of a cell keeps of its bans.
@@ -147,9 +85,6 @@ impl RelayOptions {
 /// a file that has gone bad since the start does not keep the relay down.
 #[derive(Default)]
 pub(super) struct Admitting {
-    /// A service's cells, and what has been read there of each [`List`].
-    pub cells: Option<Postgres>,
-    followed: [Followed; 2],
     admitted: Option<Vec<JournalId>>,
     banned: BTreeSet<JournalId>,
     /// The inode, length and time of the file of bans when it was last read, once it has been.
@@ -167,18 +102,11 @@ struct Listed {
 
 impl Admitting {
     /// Call it before the first visit of each opening.
-    pub fn begin(
-        &mut self,
-        service: &Service,
-        mailboxes: &Mailboxes,
-        cells: Option<Postgres>,
-    ) -> Result<()> {
-        let (options, has_files) = (&service.options, cells.is_none());
-        cells.iter().for_each(Postgres::take_duties);
-        (self.cells, self.followed) = (cells, Default::default());
+    pub fn begin(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
+        let options = &service.options;
         mailboxes.answer_for(service.old_keys.iter().map(|it| it.key).collect());
         if let Some(issuer) = options.pass_issuer()? {
-            if has_files && self.admitted.is_none() {
+            if self.admitted.is_none() {
                 self.admitted = Some(admit(options, mailboxes)?);
             }
             let (admitted, secret) =
@@ -186,7 +114,7 @@ impl Admitting {
             let issuers = [issuer].into_iter().chain(options.operator).collect();
             mailboxes.require_passes(PassTerms { issuers, secret, admitted });
         }
-        if has_files && self.seen.is_none() {
+        if self.seen.is_none() {
             self.read_bans(options)?;
         }
         match &options.cells {
@@ -210,13 +138,6 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
-        if let (Some(cells), [admitted, banned]) = (&self.cells, &mut self.followed) {
-            cells.follow(List::Admitted, admitted).into_iter().for_each(|it| mailboxes.admit(it));
-            let Some(all) = cells.follow(List::Banned, banned) else { return Ok(()) };
-            mailboxes.ban(all.iter().copied().collect(), service.clock.now())?;
-            service.options.copy_bans(|id| banned.covers(id), all);
-            return Ok(());
-        }
         bans::write_copy(&service.options.ban_numbers_path(), mailboxes);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Blocking, CELL_WAIT_MS, Cell, Dialler, Pipe, Visit};
+use kinfold_core::{Blocking, CELL_WAIT_MS, Dialler, Pipe, Visit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -238,26 +238,26 @@ impl Guest {
 
     fn take_frames(&mut self) -> Vec<Vec<u8>> {
         let frames = self.visit.take_frames(self.service.clock.now());
-        commit_due_cells(&self.service, &self.opening);
+        commit_if_due(&self.service, &self.opening);
         frames
     }
 }
 
 /// Starts the commits for which any work has begun to wait.
-pub fn commit_due_cells(service: &Arc<Service>, opening: &Arc<Opening>) {
-    for cell in opening.mailboxes.take_due_cells(service.clock.now()) {
+pub fn commit_if_due(service: &Arc<Service>, opening: &Arc<Opening>) {
+    if opening.mailboxes.take_due_commit() {
         let (watched, opening) = (Watched(service.clone()), opening.clone());
-        service.waits.spawn(move || commit(watched, &opening, cell));
+        service.waits.spawn(move || commit(watched, &opening));
     }
 }
 
-/// Commits a cell for as long as any guest waits for it.
-fn commit(service: Watched, opening: &Opening, cell: Cell) {
+/// Commits for as long as any guest waits for it.
+fn commit(service: Watched, opening: &Opening) {
     let (Watched(service), mailboxes) = (&service, &opening.mailboxes);
     while !service.killed.is_cancelled() {
-        let pause_ms = mailboxes.commit_pause_ms(cell, service.clock.now());
+        let pause_ms = mailboxes.commit_pause_ms(service.clock.now());
         std::thread::sleep(Duration::from_millis(pause_ms));
-        match mailboxes.commit(cell, service.clock.now()) {
+        match mailboxes.commit(service.clock.now()) {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => return drop(service.stop.send(Stop::Disk(error))),

@@ -5,13 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use kinfold_core::{Cells, Mailboxes, Time};
+use kinfold_core::{Mailboxes, Time};
 use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
 use super::supervisor::{Service, Stop};
 use crate::bucket::{Employer, OpenBucket, Stamp, User};
-use crate::service::{Postgres, samples};
 use crate::store::FileDepot;
 use crate::{Error, Result};
 
@@ -40,20 +39,18 @@ impl Employer for Loan {
 pub fn start(
     service: &Arc<Service>,
     mailboxes: &Arc<Mailboxes>,
-    cells: Option<&Postgres>,
     user: &Sender<()>,
     is_first: bool,
 ) -> Result<Option<DropGuard>> {
     let Some(OpenBucket { client, .. }) = &service.bucket else { return Ok(None) };
     if is_first {
-        client.mark_if_first(mailboxes, cells)?;
+        client.mark_if_first(mailboxes)?;
         client.begin(mailboxes)?;
     }
     let loan = Loan { service: service.clone(), mailboxes: mailboxes.clone(), _user: user.clone() };
-    let kind = match (mailboxes.membership(), cells) {
-        (Some(twin), _) => User::Twin(twin.cell, twin.site),
-        (None, Some(_)) => User::OnPostgres,
-        (None, None) => User::Separate(Stamp::all_in(&service.options.data)),
+    let kind = match mailboxes.membership() {
+        Some(twin) => User::Twin(twin.cell, twin.site),
+        None => User::Separate(Stamp::all_in(&service.options.data)),
     };
     client.work_for(loan, kind).map(Some)
 }
@@ -78,15 +75,8 @@ impl RelayOptions {
 
     /// Those of its store, which a running relay may have open.
     fn generations(&self) -> Result<Vec<u64>> {
-        let Some(cells) = self.open_cells()? else {
-            let own = FileDepot::number_in(&self.data, &self.folder_note())?;
-            return Ok(own.into_iter().chain(self.generations_of_cells(own.is_some())?).collect());
-        };
-        cells.health().try_for_each(|(_, health)| health)?;
-        cells.note_marked()?;
-        let all = samples().map(|id| Some(cells.generation(id)).filter(|it| *it != 0));
-        let why = "not all partitions are served: see `kinfold service status`";
-        all.collect::<Option<_>>().ok_or_else(|| Error::Invalid(why.into()))
+        let own = FileDepot::number_in(&self.data, &self.folder_note())?;
+        Ok(own.into_iter().chain(self.generations_of_cells(own.is_some())?).collect())
     }
 }
 

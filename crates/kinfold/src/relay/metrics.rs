@@ -126,9 +126,6 @@ fn measure(service: &Service) -> Result<String> {
 
 pub fn check_health(service: &Service) -> Result<String> {
     let opening = service.opening()?;
-    // One cell that is down must not take every relay out of its load balancer.
-    let cells = opening.cells.iter().flat_map(|cells| cells.health().map(|(_, health)| health));
-    cells.reduce(Result::or).unwrap_or(Ok(()))?;
     if opening.mailboxes.is_disk_full() {
         return Err(DiskError::Full.into());
     }

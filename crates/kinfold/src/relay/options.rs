@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::cells::CellsOptions;
 use crate::net::{Bounds, Credentials, Entry};
 use crate::relay_list::check_relays;
-use crate::{Admission, BucketOptions, Error, Hook, Result, ServiceOptions, UrgentMail, files};
+use crate::{Admission, BucketOptions, Error, Hook, Result, UrgentMail, files};
 
 /// The settings of one [`Relay::start`](crate::Relay::start). Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,8 +63,6 @@ pub struct RelayOptions {
     pub limits: Limits,
     /// What makes it a relay of a service of cells: none.
     pub cells: Option<CellsOptions>,
-    /// The cells in PostgreSQL in which it keeps its mailboxes, in place of `data`: none.
-    pub service: Option<ServiceOptions>,
     /// Where to keep large values and old facts: with the rest.
     pub bucket: Option<BucketOptions>,
     /// How to have phones woken: not at all.
@@ -93,7 +91,13 @@ impl RelayOptions {
 
     /// The same for `text` that is meant for `path`.
     pub(crate) fn parse(path: &Path, text: &str) -> Result<Self> {
-        files::parse_toml::<OnlyLimits>(path, text)?;
+        if files::parse_toml::<FirstLook>(path, text)?.service.is_some() {
+            return Err(Error::Invalid(format!(
+                "{}: `[service]` names PostgreSQL, which relays no longer use. Run `kinfold service backup` \
+                 of 0.9.0, and give that file to new cells with `kinfold service import`, as docs/import.md describes",
+                path.display()
+            )));
+        }
         let options = files::parse_toml::<Self>(path, text)?.within(path.parent().unwrap_or(path));
         options.check().map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
         Ok(options)
@@ -120,7 +124,6 @@ impl RelayOptions {
             mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
         self.cells.iter().try_for_each(|it| it.check(self))?;
-        self.service.iter().try_for_each(|it| it.check().and_then(|()| it.check_sites()))?;
         self.bucket.iter().try_for_each(BucketOptions::check)?;
         check_relays(&self.relays)
     }
@@ -133,7 +136,7 @@ impl RelayOptions {
 
     /// Whether it is one of many relays that phones see as one.
     pub fn is_of_service(&self) -> bool {
-        self.cells.is_some() || self.service.is_some()
+        self.cells.is_some()
     }
 
     /// Unlike `key_file`, none of these is made if it is missing.
@@ -163,7 +166,6 @@ impl RelayOptions {
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
             cells: self.cells.map(|cells| cells.within(folder)),
-            service: self.service.map(|service| service.within(folder)),
             urgent_mail: self.urgent_mail.map(|mail| mail.within(folder)),
             ..self
         }
@@ -194,7 +196,6 @@ impl Default for RelayOptions {
             limits: Limits::relay(),
             bucket: None,
             cells: None,
-            service: None,
             urgent_mail: None,
             on_urgent_mail: None,
             settings_file: None,
@@ -202,11 +203,13 @@ impl Default for RelayOptions {
     }
 }
 
-/// Finds the line of a fault in `[limits]`, which [`relay_limits`] cannot tell.
 #[derive(Deserialize)]
-struct OnlyLimits {
+struct FirstLook {
+    /// Finds the line of a fault in `[limits]`, which [`relay_limits`] cannot tell.
     #[serde(rename = "limits")]
     _limits: Option<Limits>,
+    /// The databases of a relay of 0.9.0 or earlier.
+    service: Option<serde::de::IgnoredAny>,
 }
 
 /// Limits that a file leaves out are a relay's, where serde would fill in a phone's.
@@ -268,18 +271,10 @@ mod tests {
             ("[urgent_mail]\ntoken = 'hunter2'", "`token`"),
             ("[bucket]\nAWS_SECRET_ACCESS_KEY=hunter2", "line 2"),
             ("[cells]\n[bucket]\nfolder = 'b'\nkeep = 'until_held'", "until_held"),
-            ("[cells]\n[service]\nsite = 'a'\ncells = {}", "not both"),
+            ("[cells]\n[service]\nsite = 'a'\ncells = {}", "service import"),
             ("[cells]\nown_key_file = 'data/own.key'", "own_key_file"),
             ("[cells]\nlayout = 'layout.toml'", "`layout`"),
-            ("[service.cells]\na = 'postgres://k:hunter2@a'", "line 2"),
-            (
-                "[service]\nsite = 'A'\ncells.one = { a = 'host=a user=k', b = 'host=b user=k' }",
-                "a, b",
-            ),
-            (
-                "[service]\nsite = 'a'\ncells.one = { a = 'host=a user=k', b = 'host=a user=k' }",
-                "a:5432",
-            ),
+            ("[service.cells.one]\na = 'host=a user=k password=hunter2'", "service import"),
         ] {
             let error = load(text).1.unwrap_err().to_string();
             assert!(error.contains(culprit) && error.contains("relay.toml"), "{error}");

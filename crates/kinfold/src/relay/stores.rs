@@ -1,4 +1,4 @@
-//! Opening what a relay's settings name: its key, and its folder or its service's cells.
+//! Opening what a relay's settings name: its key, and its folder.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use kinfold_core::{Mailboxes, Membership, PeerKey};
 use super::RelayOptions;
 use crate::cells::{mark, open_given_key};
 use crate::files::cannot;
-use crate::service::Postgres;
 use crate::store::open_noted_mailboxes;
 use crate::{Result, open_key_file};
 
@@ -39,39 +38,17 @@ impl RelayOptions {
         self.key_file.with_added_extension("folder")
     }
 
-    /// The cells, if the relay is one of a service. They get a quarter of `cache_bytes`, for leaves.
-    pub(crate) fn open_cells(&self) -> Result<Option<Postgres>> {
-        let connect = |service| {
-            Postgres::connect(service, PeerKey(self.open_key()?.public()), self.cache_bytes / 4)
-        };
-        self.service.as_ref().map(connect).transpose()
-    }
-
-    /// The mailboxes, and the cells if that is where they are. It blocks.
-    pub(crate) fn open_mailboxes(
-        &self,
-        membership: Option<Membership>,
-    ) -> Result<(Arc<Mailboxes>, Option<Postgres>)> {
+    /// It blocks.
+    pub(crate) fn open_mailboxes(&self, membership: Option<Membership>) -> Result<Arc<Mailboxes>> {
         let (places, cache_bytes) = (self.disk_threads_max.div_ceil(2), self.cache_bytes);
         // In a cell they are on legs, which take no descriptors.
         let links_max =
             if self.cells.is_some() { self.limits.links_max } else { self.phones_max() };
         let limits = Limits { links_max, ..self.limits.clone() };
-        let Some(cells) = self.open_cells()? else {
-            mark::claim(&self.data, membership.as_ref())?;
-            let note = self.folder_note();
-            let bounds = (limits, cache_bytes, places);
-            let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;
-            self.cells.iter().try_for_each(|cells| cells.exempt_first_disk(&mailboxes))?;
-            return Ok((mailboxes, None));
-        };
-        let mailboxes = Mailboxes::on(Box::new(cells.clone()), limits, cache_bytes / 4 * 3, places);
-        let hearer = Arc::downgrade(&mailboxes);
-        cells.on_news(move |heads| match (hearer.upgrade(), heads) {
-            (Some(mailboxes), Some(heads)) => mailboxes.hear(heads),
-            (Some(mailboxes), None) => mailboxes.doubt_news(),
-            (None, _) => {}
-        });
-        Ok((mailboxes, Some(cells)))
+        mark::claim(&self.data, membership.as_ref())?;
+        let (note, bounds) = (self.folder_note(), (limits, cache_bytes, places));
+        let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;
+        self.cells.iter().try_for_each(|cells| cells.exempt_first_disk(&mailboxes))?;
+        Ok(mailboxes)
     }
 }

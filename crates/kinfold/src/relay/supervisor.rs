@@ -19,7 +19,6 @@ use super::{RelayOptions, guest, hauls, leaving};
 use crate::bucket::OpenBucket;
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
-use crate::service::Postgres;
 use crate::{Error, Listener, Result};
 
 /// A sleep between tendings that lasts this much too long shows that the process or its machine stood
@@ -57,8 +56,6 @@ pub struct Service {
 /// The mailboxes, from one opening of the disk until it is closed or fails.
 pub struct Opening {
     pub mailboxes: Arc<Mailboxes>,
-    /// If it is a relay of a service.
-    pub cells: Option<Postgres>,
     /// If it is a relay of a service of cells.
     pub forwarder: Option<Arc<Forwarder>>,
     pub host: Arc<Host>,
@@ -103,10 +100,9 @@ impl Supervisor {
         loop {
             let start = Instant::now();
             let membership = self.service.between.as_ref().and_then(|it| it.membership());
-            let opened =
-                self.service.options.open_mailboxes(membership).and_then(|(mailboxes, cells)| {
-                    admitting.begin(&self.service, &mailboxes, cells).map(|()| mailboxes)
-                });
+            let opened = self.service.options.open_mailboxes(membership).and_then(|mailboxes| {
+                admitting.begin(&self.service, &mailboxes).map(|()| mailboxes)
+            });
             let error = match opened.map(|it| self.serve(it, &mut admitting)) {
                 Ok(Ok(ended)) => return ended,
                 Err(error) if self.started.is_some() => return Err(error),
@@ -137,13 +133,7 @@ impl Supervisor {
         admitting: &mut Admitting,
     ) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
-        let hauls = match hauls::start(
-            &service,
-            &mailboxes,
-            admitting.cells.as_ref(),
-            &_user,
-            self.started.is_some(),
-        ) {
+        let hauls = match hauls::start(&service, &mailboxes, &_user, self.started.is_some()) {
             Err(error) if self.started.is_some() => return Ok(Err(error)),
             started => started?,
         };
@@ -155,12 +145,10 @@ impl Supervisor {
         let takes_dial =
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
         host.takes_dial.get_or_init(|| Box::new(takes_dial));
-        let cells = admitting.cells.clone();
         let forwarder =
             service.between.as_ref().map(|it| it.forwarder(&mailboxes, &service.options));
         let opening = Arc::new(Opening {
             mailboxes: mailboxes.clone(),
-            cells,
             forwarder: forwarder.clone(),
             host: host.clone(),
             _user,

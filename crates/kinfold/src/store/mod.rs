@@ -53,7 +53,7 @@ pub(crate) use self::depot::{
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::log::Log;
 use self::merge::{Edit, Leaves};
-pub(crate) use self::page::{encode, put_bytes, take_bytes};
+pub(crate) use self::page::{put_bytes, take_bytes};
 pub(crate) use self::sectors::Sectors;
 use self::space::Side;
 use self::tidy::Tidying;

@@ -14,22 +14,16 @@ const DASHBOARD: &str = include_str!("../../../../packaging/monitoring/dashboard
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 const RELEASED: &str = include_str!("monitoring/0.7.0.txt");
 
-/// Those of a relay with a bucket and pushes, of one whose cell in PostgreSQL is out of reach, and of a twin.
+/// Those of a relay with a bucket and pushes, and of a twin.
 async fn all_metrics() -> String {
-    let (cluster, mut all) = (Cluster::start(0).await, String::new());
-    let silent = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let [a, b] = silent.each_ref().map(|it| format!("'postgres://k@{}'", it.local_addr().unwrap()));
-    let path = cluster.home("relay.toml");
-    for rest in [
-        "bucket.folder = '.'\nurgent_mail.command = ['true']",
-        &format!("service = {{ site = 'a', deadline_s = 1, cells.one = {{ a = {a}, b = {b} }} }}"),
-    ] {
-        std::fs::write(&path, format!("listen = '127.0.0.1:0'\nmetrics = '127.0.0.1:0'\n{rest}"))
-            .unwrap();
-        let relay = Relay::start(RelayOptions::load(&path).unwrap()).await.unwrap();
-        all += &get(relay.metrics_address().unwrap(), "/metrics").await;
-        relay.close().await.unwrap();
-    }
+    let cluster = Cluster::start(0).await;
+    let (path, rest) =
+        (cluster.home("relay.toml"), "bucket.folder = '.'\nurgent_mail.command = ['true']");
+    std::fs::write(&path, format!("listen = '127.0.0.1:0'\nmetrics = '127.0.0.1:0'\n{rest}"))
+        .unwrap();
+    let relay = Relay::start(RelayOptions::load(&path).unwrap()).await.unwrap();
+    let all = get(relay.metrics_address().unwrap(), "/metrics").await;
+    relay.close().await.unwrap();
     let service = Service::start(1, 3).await;
     all + &get(service.metrics(0), "/metrics").await
 }

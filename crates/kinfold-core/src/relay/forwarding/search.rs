@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::task::Waker;
 
 use super::{Call, Errand, Forwarder, Pipe};
-use crate::relay::commits::unless_passing;
 use crate::relay::{CELL_WAIT_MS, Cell, CellFigures, Certainty};
 use crate::sync::PAGE_JOURNALS;
 use crate::wire::{Message, Seating};
@@ -45,11 +44,10 @@ impl Search {
         if self.pipe.has_ended() || !forwarder.has_whole_lists(now) {
             return Ok(());
         }
-        if let Some(found) = unless_passing(forwarder.relay.find(self.phone, self.from, now))? {
-            let mut frame = Vec::new();
-            found.iter().for_each(|message| message.write(&mut frame));
-            self.pipe.send(frame);
-        }
+        let mut frame = Vec::new();
+        let found = forwarder.relay.find(self.phone, self.from, now)?;
+        found.iter().for_each(|message| message.write(&mut frame));
+        self.pipe.send(frame);
         Ok(())
     }
 }

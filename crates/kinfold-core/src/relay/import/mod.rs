@@ -20,7 +20,7 @@ use crate::journal::Journal;
 use crate::layout::{Layout, Site};
 use crate::rows::Rows;
 use crate::upgrade::hidden_rows;
-use crate::{JournalId, ObjectName, Pass, PeerKey, Result, Time};
+use crate::{Bin, JournalId, ObjectName, Pass, PeerKey, Result, Time};
 
 /// The mailboxes of a separate relay, or some of those of a service on PostgreSQL.
 pub struct OldStore<'a> {
@@ -46,11 +46,10 @@ pub struct OldMailbox {
 impl OldStore<'_> {
     /// Fails with [`DiskError::Damaged`](crate::DiskError::Damaged) if this mailbox alone cannot be read.
     pub fn open(&self, id: JournalId, now: Time) -> Result<OldMailbox> {
-        let opened = self.mailboxes.opened(id)?;
-        let mut rows = Rows::new(opened.rows?);
+        let mut rows = Rows::new(self.mailboxes.depot.open(Bin::Mailbox(id))?);
         hidden_rows::move_in_mailbox(&mut rows)?;
         let journal = Journal::load(&mut rows, id)?;
-        let gaps = Gaps::load(&mut rows, self.mailboxes, (id, opened.version.generation), now)?;
+        let gaps = Gaps::load(&mut rows, self.mailboxes, id, now)?;
         lock(&self.mailboxes.noted).clear();
 
         let picked = self.layout.old_mailboxes(id);

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use super::{DialRank, Line, Need, Ticket, Verdict, lock};
-use crate::cluster::Service;
 use crate::crypto::Rng;
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
@@ -296,33 +295,6 @@ fn newcomers_do_not_keep_a_bad_rank_out_for_good() {
 }
 
 #[test]
-fn behind_a_crowd_a_backlog_costs_two_heads() {
-    let (service, now) = (Service::new(1), Time { monotonic_ms: 2_000, ..Time::at(0) });
-    let start = || Mailboxes::on(service.connect(0, 0), Limits::relay(), usize::MAX, 1);
-    let visit = |relay: &Arc<Mailboxes>, mut call: Call| {
-        let mut visit = Visit::new(relay, (PeerKey(call.phone.public()), DialRank(9)), None, now);
-        call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
-        visit.work(now, Blocking::Allowed).unwrap();
-        relay.sync(now).unwrap();
-        visit
-    };
-    let (mut band, founding) = Band::found(0, 10);
-    [founding, band.save(|_| 70)].into_iter().for_each(|call| drop(visit(&start(), call)));
-
-    let relay = start();
-    let [mut served, mut rival] =
-        [98, 99].map(|it| Ticket::new(&relay.line, (PeerKey::default(), DialRank(0)), it, None));
-    assert_eq!(served.ask(Need::Load, 0), Verdict::Go);
-    assert_eq!(rival.ask(Need::Load, 1_000), Verdict::Wait);
-    let mut guardian = visit(&relay, band.fetch(0));
-    drop(served);
-    (1_500..=2_000).for_each(|now_ms| relay.gate.note_wait(now_ms, 500));
-    guardian.work(now, Blocking::Allowed).unwrap();
-    assert_eq!(rival.ask(Need::Load, 2_000), Verdict::Go);
-    assert_eq!(relay.cache.ids().filter(|id| relay.locked(*id, |it| it.is_loaded())).count(), 2);
-}
-
-#[test]
 fn a_service_serves_the_worst_rank_whole_at_its_second_try() {
     let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1, true);
     let ticket = |rank| Ticket::new(&line, (PeerKey::default(), DialRank(rank)), rank.into(), None);
@@ -338,7 +310,7 @@ fn a_service_serves_the_worst_rank_whole_at_its_second_try() {
     }
     drop(first);
     assert_eq!(unlucky.ask(Need::Load, 4_000), Verdict::Go);
-    // It has no place while its answers wait for the barrier.
+    // It has no place while its answers wait for their round.
     unlucky.end_work(false, 4_000);
     assert_eq!(second.ask(Need::Load, 4_000), Verdict::Go);
     assert_eq!(unlucky.ask(Need::Send, 4_100), Verdict::Wait);

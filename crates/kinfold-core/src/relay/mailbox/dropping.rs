@@ -104,7 +104,7 @@ impl Mailbox {
         }
         let has_dropped = match slip.rules_out(before).filter(|_| journal.root.chain > 0) {
             None => false,
-            Some(RuledOut::All) => self.drop_all(journal, rows).map(|()| true)?,
+            Some(RuledOut::All) => self.drop_all(cell.relay, journal, rows).map(|()| true)?,
             Some(RuledOut::Facts) => drop_facts(journal, rows).map(|()| true)?,
             Some(RuledOut::Bodies(first)) => {
                 set_aside_from((journal, rows), first, cell.now.wall_s)?
@@ -117,10 +117,15 @@ impl Mailbox {
         Ok(())
     }
 
-    fn drop_all(&mut self, journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+    fn drop_all(
+        &mut self,
+        relay: &Mailboxes,
+        journal: &mut Journal,
+        rows: &mut Rows,
+    ) -> Result<()> {
         let mut seated = proposed_phones(journal, rows)?;
         seated.extend(journal.epoch.seats().map(|(_, seat)| seat.phone()));
-        self.seat(rows, seated, false)?;
+        relay.seat((self.id, rows), seated, false)?;
         self.listeners.iter_mut().for_each(|it| it.reader.access = Access::None);
         forgetting::drop_tail(journal, rows)?;
         rows.drop_journal(journal.root.number)?;

@@ -23,7 +23,7 @@ impl Mailbox {
             return if knows { Ok(()) } else { self.note_missing(rows, (cell, caller), Gap::Lost) };
         }
         // One that has started again, under a new prefix, has let go of facts on purpose.
-        let mut gaps = caller.gaps(self.as_read()?, rows)?;
+        let mut gaps = caller.gaps(self.id, rows)?;
         if journal.root.number == 1 && gaps.claims(seen) {
             gaps.lose(rows, Some(seen), caller.now)?;
             self.tell_of(gaps.to_tell());

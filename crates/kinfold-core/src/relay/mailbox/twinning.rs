@@ -10,9 +10,9 @@ use crate::fact::{FactBody, Run};
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::{OBJECT_BYTES_MAX, TWIN_OFFER_BYTES_MAX};
-use crate::relay::checkout::{Outcome, Stake};
 use crate::relay::objects::Arrival;
 use crate::relay::slip::Slip;
+use crate::relay::stake::{Outcome, Stake};
 use crate::relay::twins::{Counted, Filler, Goods};
 use crate::relay::{Inbox, Mailboxes};
 use crate::rows::{RowKey, Rows, Table};
@@ -340,7 +340,6 @@ impl Mailbox {
             self.effects.is_urgent = true;
             self.effects.posts.push(needs);
         }
-        relay.time_news((journal, rows), now)?.into_iter().for_each(|tell| tell());
         self.follow_news((journal, rows), before, (relay, None), now)?;
         Ok(match taken.has_missed {
             _ if is_unknown => Fate::Dropped,

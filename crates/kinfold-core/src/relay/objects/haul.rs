@@ -229,7 +229,7 @@ impl Haul<'_> {
         })?;
         for name in names {
             let Ok(bytes) = read_whole(self.bucket, self.id, name) else { continue };
-            let wall_s = self.relay.by_the_store((self.clock)()).wall_s;
+            let wall_s = (self.clock)().wall_s;
             let (now, is_lost) = ((self.clock)(), |it: &Away| it.is_lost_from((name, &bytes)));
             let set_aside = |mailbox: &mut Mailbox, Replica { journal, rows, .. }: &mut Replica| {
                 let first = unheld::set_aside((journal, rows), (name, is_lost), &logs, wall_s)?;
@@ -257,7 +257,7 @@ impl Haul<'_> {
 
     /// Notes a fresh name, writes one object, and has the rows name it if the note is still there.
     fn send(&self, chore: &mut Chore) -> Result<(), Halt> {
-        let (name, now) = (self.bucket.fresh_name(self.relay.generation(self.id))?, (self.clock)());
+        let (name, now) = (self.bucket.fresh_name(self.relay.generation())?, (self.clock)());
         let facts = self.commit(|journal, rows| {
             Ledger::edit(journal, rows, |ledger, _| {
                 let facts = ledger.to_send(journal, now).filter(|_| !ledger.has(&name));
@@ -315,7 +315,7 @@ impl Haul<'_> {
         seen.map_err(Halt::Failed)?.ok_or(Halt::Later)
     }
 
-    /// Works on the current head, and returns once that is durable.
+    /// Works on the mailbox, and returns once that is durable.
     pub fn commit<T>(
         &self,
         work: impl FnOnce(&mut Journal, &mut Rows) -> Result<T>,

@@ -183,9 +183,9 @@ impl Mailboxes {
         self.objects.bucket.get_or_init(|| (bucket, keep));
     }
 
-    /// That of the part of the store that has the journal. It differs in a store that was copied, wiped or restored.
-    pub fn generation(&self, id: JournalId) -> u64 {
-        self.depot.generation(id)
+    /// The number of its data folder. It differs in one that was copied, wiped or restored.
+    pub fn generation(&self) -> u64 {
+        self.depot.stint().folder
     }
 
     /// Does what one mailbox needs of the bucket, and says whether any needed something. It waits for
@@ -212,11 +212,6 @@ impl Mailboxes {
     /// Whether answers have left out facts, because there is no bucket or it is out of reach.
     pub fn misses_bucket(&self) -> bool {
         !lock(&self.objects.short).is_empty()
-    }
-
-    /// Whether this relay sweeps any cell, and so should list the bucket.
-    pub fn leads_any(&self) -> bool {
-        self.depot.cells().into_iter().any(|cell| self.depot.leads(cell))
     }
 
     /// Takes part of a listing of the whole bucket, and plans a haul if it shows a stray object.

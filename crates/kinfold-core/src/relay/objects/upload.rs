@@ -10,9 +10,8 @@ use super::queue::Queue;
 use super::{Miss, ObjectName};
 use crate::fact::{FactBody, Run};
 use crate::journal::{Away, Journal};
-use crate::relay::checkout::{Outcome, Stake};
-use crate::relay::commits::unless_passing;
 use crate::relay::mailbox::Replica;
+use crate::relay::stake::{Outcome, Stake};
 use crate::relay::{Inbox, Mailbox, Mailboxes, lock};
 use crate::rows::Rows;
 use crate::sync::{Access, Reader};
@@ -105,7 +104,7 @@ impl Upload {
         now: Time,
     ) -> Result<()> {
         self.stage = Stage::Failed;
-        let generation = relay.generation(self.id);
+        let generation = relay.generation();
         let Some(Ok(name)) = relay.objects.bucket_if_up().map(|it| it.fresh_name(generation))
         else {
             return Ok(());
@@ -119,9 +118,9 @@ impl Upload {
             mailbox.await_commit();
             Ledger::edit(journal, rows, |ledger, _| Ok(ledger.begin_upload(name, now)))
         });
-        if unless_passing(noted)?.flatten() == Some(true) {
+        if noted? == Some(true) {
             let stake = mailbox.stake().inspect(|stake| stake.tell(inbox));
-            self.stage = Stage::Noting(name, stake.inspect(|stake| _ = relay.urge(stake)));
+            self.stage = Stage::Noting(name, stake.inspect(|stake| relay.urge(stake)));
         }
         Ok(())
     }

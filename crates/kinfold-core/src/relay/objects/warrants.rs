@@ -62,7 +62,7 @@ impl Mailboxes {
     pub fn patrol(&self, clock: &dyn Fn() -> Time) -> Result<()> {
         let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(()) };
         let mut patrol = lock(&self.objects.patrol);
-        if !bucket.is_up() || !self.leads_any() {
+        if !bucket.is_up() {
             patrol.read_ms = None;
             return Ok(());
         }
@@ -75,9 +75,7 @@ impl Mailboxes {
         let Ok(warrants) = patrol.count(&**bucket, clock, is_watched) else { return Ok(()) };
         for of_one in warrants.chunk_by(|one, next| one.journal == next.journal) {
             let id = of_one[0].journal;
-            let may_object =
-                if self.twins.is_some() { !self.is_foreign(id) } else { self.leads(id) };
-            if !may_object || of_one.iter().all(|it| patrol.has_compared(it)) {
+            if self.is_foreign(id) || of_one.iter().all(|it| patrol.has_compared(it)) {
                 continue;
             }
             let haul = Haul { relay: self, bucket: &**bucket, id, clock };
@@ -175,14 +173,14 @@ impl Haul<'_> {
         if relay.twins.is_some() && !relay.leads_alone(id) {
             return Ok(Vec::new());
         }
-        self.bucket.deletable(relay.generation(id), &relay.generations_of_twins(), names)
+        self.bucket.deletable(relay.generation(), &relay.generations_of_twins(), names)
     }
 
     /// Twins note different objects, and so object to each other. But none condemns what another has written.
     fn report_objection(&self, warrants: &[Warrant]) -> Result<(), Miss> {
         let mut names = Vec::from_iter(warrants.iter().map(|it| it.object));
         if self.relay.twins.is_some() {
-            names = self.bucket.deletable(self.relay.generation(self.id), &[], &names)?;
+            names = self.bucket.deletable(self.relay.generation(), &[], &names)?;
         }
         if !names.is_empty() {
             self.bucket.note_objection(self.id, names.len());

@@ -248,11 +248,9 @@ impl Mailboxes {
     /// The pushes that are due, the most urgent first. `turns` are for phones that have named none.
     /// Call it several times a second, or else at [`Waking::next_ms`], on a thread that may wait for the store.
     pub fn plan_pushes(&self, turns: Turns, now: Time) -> Result<Vec<PhonePush>> {
-        let turns = if self.depot.is_shared() { turns.or_all() } else { turns };
         let Some(waking) = self.waking.get() else { return Ok(Vec::new()) };
         let marked = waking.take_marked(now.monotonic_ms);
-        let pushes =
-            self.with_plan(now, |plan| plan.take(&*self.depot, turns, now.monotonic_ms))?;
+        let pushes = self.with_plan(now, |plan| plan.take(&self.depot, turns, now.monotonic_ms))?;
         self.unmark(waking, marked, now).map(|()| pushes)
     }
 
@@ -262,7 +260,7 @@ impl Mailboxes {
         if self.twins.is_some() {
             return Ok(());
         }
-        self.with_plan(now, |plan| plan.close(&*self.depot, now.monotonic_ms))
+        self.with_plan(now, |plan| plan.close(&self.depot, now.monotonic_ms))
     }
 
     fn with_plan<T: Default>(
@@ -272,7 +270,7 @@ impl Mailboxes {
     ) -> Result<T> {
         let Some(waking) = self.waking.get() else { return Ok(T::default()) };
         let mut plan = lock(&waking.plan);
-        plan.begin(self.depot.clock_ms(now), !self.is_half_full(), now);
+        plan.begin(None, !self.is_half_full(), now);
         let notes = std::mem::take(&mut *lock(&waking.notes));
         notes.into_iter().for_each(|note| plan.hold(note));
         work(&mut plan).inspect(|_| waking.phones.store(plan.phones(), SeqCst))
@@ -281,10 +279,9 @@ impl Mailboxes {
 
 impl Presence {
     /// There is none if the relay sends no pushes.
-    pub fn new(relay: &Mailboxes, phone: PeerKey) -> Option<Self> {
+    pub fn new(relay: &Mailboxes) -> Option<Self> {
         let waking = relay.waking.get()?.clone();
-        // A phone's record is in the cell that a journal of the same name would be in.
-        let life = (relay.depot.stint(), relay.depot.generation(JournalId(phone.0)));
+        let life = (relay.depot.stint(), relay.generation());
         let book = || Hash::of("kinfold 1 book of tokens", &life).0.as_chunks().0[0];
         Some(Self { book: waking.takes_tokens.then(book), waking, heard: Arc::default() })
     }

@@ -10,7 +10,7 @@ use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
 use crate::proposal::Motion;
 use crate::relay::Mailboxes;
-use crate::relay::checkout::Post;
+use crate::relay::stake::Post;
 use crate::roster::Seat;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Kind, Letter, Section};
@@ -51,7 +51,7 @@ impl Waking {
         (journal, rows): (&Journal, &mut Rows),
         settled: &Cut,
         source: PeerKey,
-        at: (&Mailboxes, Time),
+        now: Time,
     ) -> Result<Option<Post>> {
         let mut needs = Vec::new();
         let moves_saves = |news: &News| match news {
@@ -68,16 +68,16 @@ impl Waking {
             questions((journal, rows), (news, source), || self.rank_in(journal), &mut needs)?;
         }
         needs.retain(|(phone, _, urge)| *phone != source || *urge == Urge::NoMore);
-        self.note_needs((journal, rows), needs, at)
+        self.note_needs((journal, rows), needs, now)
     }
 
     /// Notes the open questions again, if a relay has died between storing one and planning its pushes.
     pub(in crate::relay) fn note_unplanned(
         self: &Arc<Self>,
         (journal, rows): (&Journal, &mut Rows),
-        (relay, now): (&Mailboxes, Time),
+        now: Time,
     ) -> Result<Option<Post>> {
-        if !self.take_stale_mark(rows, (relay, now))? {
+        if !self.take_stale_mark(rows, now)? {
             return Ok(None);
         }
         let (open, mut all) = (Section::of(journal.epoch.number), Vec::new());
@@ -89,7 +89,7 @@ impl Waking {
                 self.add_asked((journal, rows), &News::Statement(statement), &mut all)?;
             }
         }
-        self.note_needs((journal, rows), all, (relay, now))
+        self.note_needs((journal, rows), all, now)
     }
 
     /// Notes the questions among a twin's goods too, since that twin may be lost with its mark.
@@ -101,7 +101,7 @@ impl Waking {
         let mut all = Vec::new();
         journal.news.iter().try_for_each(|it| self.add_asked((journal, rows), it, &mut all))?;
         all.retain(|(_, need, _)| need.question().is_some() && !relay.has_new_disk());
-        self.note_needs((journal, rows), all, (relay, now))
+        self.note_needs((journal, rows), all, now)
     }
 
     /// Adds what follows from a statement that may ask something, as if its author had just brought it.
@@ -132,7 +132,7 @@ impl Waking {
         self: &Arc<Self>,
         (journal, rows): (&Journal, &mut Rows),
         needs: Needs,
-        (relay, now): (&Mailboxes, Time),
+        now: Time,
     ) -> Result<Option<Post>> {
         if needs.is_empty() {
             return Ok(None);
@@ -146,7 +146,7 @@ impl Waking {
             };
             Note { phone, at_ms: now.monotonic_ms, event: Event::Change(change) }
         };
-        self.post((journal, rows), (relay, now), needs.into_iter().map(note).collect()).map(Some)
+        self.post((journal, rows), now, needs.into_iter().map(note).collect()).map(Some)
     }
 }
 

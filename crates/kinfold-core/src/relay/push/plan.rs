@@ -1,5 +1,5 @@
 //! One relay's timers, and its *look* at a phone: read the record, work the notes in, spend a turn if
-//! one is due, and swap. A look whose swap is lost has had no effect, and is made again.
+//! one is due, and store it. A look whose record is not stored has had no effect, and is made again.
 
 use std::collections::BTreeMap;
 use std::sync::Weak;
@@ -9,14 +9,11 @@ use super::budget::Pace;
 use super::record::{Change, Kind, Need, Record};
 use super::round::Round;
 use super::timing::{Next, Timing};
-use super::{
-    Event, Note, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
-    PushWays, Turns,
-};
-use crate::relay::{Cells, Inbox, RecordSwap};
+use super::{Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns};
+use crate::relay::{Alone, Inbox};
 use crate::timers::Timers;
 use crate::wire::{Registration, Serial};
-use crate::{DiskError, PeerKey, PushRefusal, Result, Time};
+use crate::{PeerKey, PushRefusal, Result, Time};
 
 /// The most phones whose notes wait, the most whose notes are stored at a time, and the most notes for one.
 const HELD_PHONES_MAX: usize = 1 << 21;
@@ -106,11 +103,11 @@ impl Plan {
         }
     }
 
-    /// Without a clock in the store, the wall clock is read only once, so that a jump frees no turn.
-    pub fn begin(&mut self, store_ms: Option<u64>, takes_strangers: bool, now: Time) {
+    /// Without a cell's clock, the wall clock is read only once, so that a jump frees no turn.
+    pub fn begin(&mut self, cell_ms: Option<u64>, takes_strangers: bool, now: Time) {
         let offset = |at_ms: u64| at_ms.min(1 << 60).cast_signed() - now.monotonic_ms.cast_signed();
         let wall = offset(now.wall_s.saturating_mul(1000));
-        self.offset_ms = store_ms.map(offset).or(self.offset_ms).or(Some(wall));
+        self.offset_ms = cell_ms.map(offset).or(self.offset_ms).or(Some(wall));
         self.takes_strangers = takes_strangers;
     }
 
@@ -143,7 +140,7 @@ impl Plan {
         notes.push(note);
     }
 
-    pub fn take(&mut self, store: &dyn Cells, turns: Turns, now_ms: u64) -> Result<Vec<PhonePush>> {
+    pub fn take(&mut self, store: &Alone, turns: Turns, now_ms: u64) -> Result<Vec<PhonePush>> {
         let listed = self.round.take(store, &self.pace, now_ms)?;
         let phones = self.due_phones(listed, now_ms);
         let mut pushes = self.look_at_all(store, phones, turns, now_ms)?;
@@ -172,79 +169,39 @@ impl Plan {
         self.looks.arm(phone, at_ms);
     }
 
-    pub fn close(&mut self, store: &dyn Cells, now_ms: u64) -> Result<()> {
+    pub fn close(&mut self, store: &Alone, now_ms: u64) -> Result<()> {
         let phones = self.held.keys().map(|phone| (*phone, Occasion::Notes)).collect();
         self.look_at_all(store, phones, Turns::ALL, now_ms).map(drop)
     }
 
     fn look_at_all(
         &mut self,
-        store: &dyn Cells,
+        store: &Alone,
         phones: BTreeMap<PeerKey, Occasion>,
         turns: Turns,
         now_ms: u64,
     ) -> Result<Vec<PhonePush>> {
-        if phones.is_empty() {
-            return Ok(Vec::new());
-        }
-        let records = store.records(&Vec::from_iter(phones.keys().copied()));
-        let (mut done, mut failed) = (Vec::new(), Vec::new());
-        let (mut swaps, mut swapping) = (Vec::new(), Vec::new());
-        for ((phone, occasion), record) in phones.into_iter().zip(records) {
-            let (from, lost_ms) = match record {
-                Ok(record) => record,
-                Err(error) => {
-                    failed.push((self.begin_look(phone), Some(error)));
-                    continue;
-                }
+        let (mut looks, mut changed) = (Vec::new(), Vec::new());
+        let mut stored = Ok(());
+        for (phone, occasion) in phones {
+            let from = store.record(phone).inspect_err(|error| stored = Err(error.clone()));
+            let Ok(from) = from else {
+                looks.push(self.begin_look(phone));
+                continue;
             };
-            let found = self.found(phone, (&from, lost_ms), occasion, now_ms);
+            // No other relay has a timer, even for a record that was written before this start.
+            let standby_ms = Some(self.pace.grace_ms);
+            let found =
+                Found { record: Record::read(&from), barred_ms: 0, standby_ms, vouching_ms: 0 };
             let (look, record) = self.look(phone, found, occasion, turns, now_ms);
-            match record.bytes() {
-                to if to == from => done.push(look),
-                to => {
-                    swaps.push(RecordSwap { phone, from, to });
-                    swapping.push(look);
-                }
-            }
+            looks.push(look);
+            changed.extend(Some((phone, record.bytes())).filter(|(_, to)| *to != from));
         }
-        let swapped = if swaps.is_empty() { Vec::new() } else { store.swap_records(&swaps) };
-        for (look, swapped) in swapping.into_iter().zip(swapped) {
-            match swapped {
-                Ok(true) => done.push(look),
-                lost => failed.push((look, lost.err())),
-            }
+        if let Err(error) = stored.and_then(|()| store.set_records(&changed)) {
+            looks.into_iter().for_each(|look| self.undo(look, now_ms + self.pace.grace_ms));
+            return Err(error.into());
         }
-        let pushes = done.into_iter().filter_map(|look| self.finish(look, now_ms)).collect();
-        let mut errors = Vec::new();
-        for (look, error) in failed {
-            self.undo(look, now_ms + if error.is_some() { self.pace.grace_ms } else { 1 });
-            errors.extend(error);
-        }
-        errors
-            .into_iter()
-            .find(|it| !matches!(it, DiskError::Unavailable(_)))
-            .map_or(Ok(pushes), |it| Err(it.into()))
-    }
-
-    /// `lost_ms` is when the store was last wiped or restored, or 0.
-    fn found(
-        &self,
-        phone: PeerKey,
-        (bytes, lost_ms): (&[u8], u64),
-        occasion: Occasion,
-        now_ms: u64,
-    ) -> Found {
-        let is_lost = (1..=self.dated(now_ms) + self.pace.ahead_ms_max).contains(&lost_ms);
-        let barred_ms = if is_lost {
-            lost_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS + self.pace.window_ms
-        } else {
-            0
-        };
-        // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.
-        let stands_by = occasion == Occasion::Round || self.has_timer(phone);
-        let standby_ms = stands_by.then_some(self.pace.grace_ms);
-        Found { record: Record::read(bytes), barred_ms, standby_ms, vouching_ms: 0 }
+        Ok(looks.into_iter().filter_map(|look| self.finish(look, now_ms)).collect())
     }
 
     /// A look that has taken the phone's notes. [`finish`](Self::finish) or [`undo`](Self::undo) it.
@@ -407,10 +364,6 @@ impl Plan {
 
     fn each_us(&self) -> u64 {
         (1_000_000 / u64::from(self.budget.pushes_per_s_max.max(1))).max(1)
-    }
-
-    fn has_timer(&self, phone: PeerKey) -> bool {
-        self.due.iter().any(|timers| timers.is_armed(phone))
     }
 
     fn dated(&self, monotonic_ms: u64) -> u64 {

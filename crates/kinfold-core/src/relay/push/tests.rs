@@ -1,10 +1,10 @@
 //! The plan of pushes, given the notes that links and mailboxes would leave.
 
 mod cells;
-mod service;
+mod lone;
 mod visible;
 
-use self::service::Service;
+use self::lone::Lone;
 use super::PushReason::{Acknowledgement, Agreement, Receipt, Reminder};
 use super::budget::Pace;
 use super::question::Question;
@@ -26,8 +26,8 @@ fn time(second: u64) -> Time {
     Time { monotonic_ms: second * 1000, ..Time::at(1_800_000_000 + second) }
 }
 
-fn service(relays: usize) -> Service {
-    Service::new(relays, PushBudget::default())
+fn lone() -> Lone {
+    Lone::new(PushBudget::default())
 }
 
 fn wanted(need: Need) -> Event {
@@ -60,10 +60,10 @@ fn a_phone_that_never_wakes_gets_its_budget_from_all_relays_together_and_then_no
         let (keys, mut times) =
             (Vec::from_iter((0..count).map(|it| PeerKey([it; 32]))), Vec::new());
         for own in &keys {
-            let relay = Service { turns: Turns::among(*own, &keys), ..service(1) };
-            relay.note(0, 0, 0, wanted(Need::Agreement));
+            let relay = Lone { turns: Turns::among(*own, &keys), ..lone() };
+            relay.note(0, 0, wanted(Need::Agreement));
             times.extend(relay.times(0..30 * HOUR_S, Agreement));
-            assert_eq!(relay.relays[0].waking.get().unwrap().phones(), 0);
+            assert_eq!(relay.waking().phones(), 0);
         }
         times.sort();
         let period =
@@ -76,15 +76,12 @@ fn a_phone_that_never_wakes_gets_its_budget_from_all_relays_together_and_then_no
 }
 
 #[test]
-fn a_service_keeps_the_budget_through_restarts_lost_swaps_and_changes_of_lease() {
-    let (mut service, mut rng, mut times) =
-        (service(3), crate::crypto::Rng::new([1; 32]), Vec::new());
-    lock(&service.store).faults = Some(crate::crypto::Rng::new([2; 32]));
+fn a_relay_keeps_the_budget_through_restarts() {
+    let (mut relay, mut times) = (lone(), Vec::new());
     for start in (0..2 * DAY_S).step_by(200) {
-        let [restarted, told] = [(); 2].map(|()| rng.below(3) as usize);
-        service.relays[restarted] = service.relay(start as u32 + 3, rng.below(2) == 0);
-        service.note(told, 0, start, wanted(Need::Agreement));
-        times.extend(service.times(start..start + 200, Agreement));
+        relay.restart(start as u32 + 1);
+        relay.note(0, start, wanted(Need::Agreement));
+        times.extend(relay.times(start..start + 200, Agreement));
     }
     assert!(
         times.len() > 70 && times.windows(3).all(|three| three[2] - three[0] >= HOUR_S),
@@ -93,18 +90,18 @@ fn a_service_keeps_the_budget_through_restarts_lost_swaps_and_changes_of_lease()
 }
 
 #[test]
-fn a_planned_push_outlasts_the_relay_that_planned_it() {
-    let mut service = service(2);
-    service.note(1, 0, 1, wanted(Need::Acknowledgement));
-    assert_eq!(service.pushes(1..3), []);
-    service.relays.pop();
-    assert_eq!(service.times(3..HOUR_S, Acknowledgement), [96, 161]);
+fn a_planned_push_outlasts_a_restart() {
+    let mut relay = lone();
+    relay.note(0, 1, wanted(Need::Acknowledgement));
+    assert_eq!(relay.pushes(1..3), []);
+    relay.restart(1);
+    assert_eq!(relay.times(3..HOUR_S, Acknowledgement).len(), 2);
 }
 
 #[test]
 fn a_push_that_was_not_delivered_spends_no_turn() {
-    let mut relay = Service { fate: PushFate::Undelivered { retry_ms: 30_000 }, ..service(1) };
-    relay.note(0, 0, 0, wanted(Need::Agreement));
+    let mut relay = Lone { fate: PushFate::Undelivered { retry_ms: 30_000 }, ..lone() };
+    relay.note(0, 0, wanted(Need::Agreement));
     let tries = relay.times(0..600, Agreement);
     let waits = Vec::from_iter(tries.windows(2).map(|two| two[1] - two[0]));
     let is_about = |(wait, least): (&u64, u64)| (least..=least * 5 / 4 + 1).contains(wait);
@@ -116,25 +113,25 @@ fn a_push_that_was_not_delivered_spends_no_turn() {
 #[test]
 fn the_second_push_follows_only_if_the_first_was_lost() {
     let keys = [0, 1].map(|it| PeerKey([it; 32]));
-    let separate = || keys.map(|own| Service { turns: Turns::among(own, &keys), ..service(2) });
+    let separate = || keys.map(|own| Lone { turns: Turns::among(own, &keys), ..lone() });
     for (arrives, expected) in [(true, 1), (false, 2)] {
-        for services in [Vec::from(separate()), vec![service(2)]] {
-            let count = |service: &Service| {
-                service.note(0, 0, 0, wanted(Need::Acknowledgement));
-                let first = service.pushes(0..60).len();
-                arrives.then(|| service.note(1, 0, 60, heard(60)));
-                first + service.pushes(60..600).len()
+        for relays in [Vec::from(separate()), vec![lone()]] {
+            let count = |relay: &Lone| {
+                relay.note(0, 0, wanted(Need::Acknowledgement));
+                let first = relay.pushes(0..60).len();
+                arrives.then(|| relay.note(0, 60, heard(60)));
+                first + relay.pushes(60..600).len()
             };
-            assert_eq!(services.iter().map(count).sum::<usize>(), expected);
+            assert_eq!(relays.iter().map(count).sum::<usize>(), expected);
         }
     }
 }
 
 #[test]
 fn a_busy_guardian_is_pushed_evenly_and_costs_few_writes() {
-    let (relay, mut times) = (service(1), Vec::new());
+    let (relay, mut times) = (lone(), Vec::new());
     for second in (0..DAY_S).step_by(60) {
-        relay.note(0, 0, second, wanted(Need::Receipt { journal: second }));
+        relay.note(0, second, wanted(Need::Receipt { journal: second }));
         times.extend(relay.times(second..second + 60, Receipt));
     }
     assert_eq!(times[..2], [5, 70]);
@@ -142,7 +139,7 @@ fn a_busy_guardian_is_pushed_evenly_and_costs_few_writes() {
         times[3..].windows(2).all(|two| (two[1] - two[0]).abs_diff(HOUR_S / 2) < 10),
         "{times:?}"
     );
-    assert!(times.len() >= 46 && lock(&relay.store).writes < 3 * times.len());
+    assert!(times.len() >= 46 && relay.disk.version() < 3 * times.len() as u64);
 }
 
 #[test]
@@ -150,47 +147,48 @@ fn a_guardian_waits_for_its_beat_between_saves_but_not_for_an_agreement() {
     for (need, reason, range) in
         [(RECEIPT, Receipt, 106..1905), (Need::Agreement, Agreement, 105..106)]
     {
-        let relay = service(1);
-        relay.note(0, 0, 0, wanted(RECEIPT));
+        let relay = lone();
+        relay.note(0, 0, wanted(RECEIPT));
         assert_eq!(relay.times(0..30, Receipt), [5]);
-        relay.note(0, 0, 30, heard(30));
+        relay.note(0, 30, heard(30));
         assert_eq!(relay.pushes(30..100), []);
-        relay.note(0, 0, 100, wanted(need));
+        relay.note(0, 100, wanted(need));
         assert!(range.contains(&relay.times(100..HOUR_S, reason)[0]));
     }
 }
 
 #[test]
-fn a_phone_that_answers_at_any_relay_or_is_no_longer_needed_gets_no_push() {
-    let service = service(2);
-    service.note(1, 0, 11, heard(11));
-    service.note(1, 1, 9, heard(9));
-    service.note(1, 2, 11, Event::Change(Change::Unwanted(RECEIPT)));
-    assert_eq!(service.pushes(11..12), []);
-    [0, 1].into_iter().for_each(|number| service.note(0, number, 10, wanted(Need::Agreement)));
-    service.note(0, 2, 10, wanted(RECEIPT));
-    let all = service.pushes(12..HOUR_S);
+fn a_phone_that_answers_or_is_no_longer_needed_gets_no_push() {
+    let relay = lone();
+    relay.note(1, 9, heard(9));
+    [0, 1].into_iter().for_each(|number| relay.note(number, 10, wanted(Need::Agreement)));
+    relay.note(2, 10, wanted(RECEIPT));
+    assert_eq!(relay.pushes(10..11), []);
+    relay.note(0, 11, heard(11));
+    relay.note(2, 11, Event::Change(Change::Unwanted(RECEIPT)));
+    let all = relay.pushes(11..HOUR_S);
     assert!(!all.is_empty() && all.iter().all(|(_, push)| push.phone == phone(1)), "{all:?}");
 }
 
 #[test]
 fn an_idle_wake_and_the_same_token_again_write_nothing() {
-    let relay = service(1);
-    for second in [0, 100] {
-        relay.note(0, 0, second, heard(second));
-        relay.note(0, 0, second, registers(1));
+    let relay = lone();
+    let versions = [0, 100].map(|second| {
+        relay.note(0, second, heard(second));
+        relay.note(0, second, registers(1));
         relay.pushes(second..second + 100);
-    }
-    assert_eq!(lock(&relay.store).writes, 1);
+        relay.disk.version()
+    });
+    assert_eq!((relay.records(), versions[0]), (1, versions[1]));
 }
 
 #[test]
 fn at_the_relays_rate_agreements_go_first() {
     let budget = PushBudget { pushes_per_s_max: 10, phone_gap_s: 300, ..PushBudget::default() };
-    let relay = Service::new(1, budget);
-    (0..1000).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    let relay = Lone::new(budget);
+    (0..1000).for_each(|number| relay.note(number, 0, wanted(RECEIPT)));
     let mut all = relay.pushes(0..10);
-    relay.note(0, 1000, 10, wanted(Need::Agreement));
+    relay.note(1000, 10, wanted(Need::Agreement));
     all.extend(relay.pushes(10..120));
     assert_eq!(all.len(), 1001);
     assert!(all.windows(12).all(|pushes| pushes[0].0 < pushes[11].0));
@@ -199,11 +197,11 @@ fn at_the_relays_rate_agreements_go_first() {
 
 #[test]
 fn after_an_outage_the_pushes_for_saves_are_spread_over_the_beat() {
-    let mut relay = Service::new(1, PushBudget { pushes: 1, ..PushBudget::default() });
-    (0..6000).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    let mut relay = Lone::new(PushBudget { pushes: 1, ..PushBudget::default() });
+    (0..6000).for_each(|number| relay.note(number, 0, wanted(RECEIPT)));
     relay.pushes(0..1);
-    relay.relays = vec![relay.relay(1, true)];
-    relay.note(0, 6000, HOUR_S, wanted(Need::Agreement));
+    relay.restart(1);
+    relay.note(6000, HOUR_S, wanted(Need::Agreement));
     let all = relay.pushes(HOUR_S..2 * HOUR_S + 10);
     assert_eq!(std::collections::BTreeSet::from_iter(all.iter().map(|it| it.1.phone)).len(), 6001);
     assert!(all.iter().any(|(at, push)| (*at, push.reason) == (HOUR_S + 5, Agreement)));
@@ -213,9 +211,9 @@ fn after_an_outage_the_pushes_for_saves_are_spread_over_the_beat() {
 
 #[test]
 fn guardians_that_were_woken_together_do_not_stay_together() {
-    let relay = service(1);
+    let relay = lone();
     for number in 0..3000 {
-        relay.note(0, number, 10, wanted(if number % 2 == 0 { RECEIPT } else { Need::Agreement }));
+        relay.note(number, 10, wanted(if number % 2 == 0 { RECEIPT } else { Need::Agreement }));
     }
     let all = relay.pushes(10..4 * HOUR_S);
     let in_minute = |minute| all.iter().filter(|(at, _)| at / 60 == minute).count();
@@ -225,48 +223,48 @@ fn guardians_that_were_woken_together_do_not_stay_together() {
 
 #[test]
 fn strangers_and_saves_leave_room_for_agreements() {
-    let relay = Service::new(1, PushBudget { phones_max: 80, ..PushBudget::default() });
-    (0..100).for_each(|number| relay.note(0, number, 0, heard(0)));
-    (100..200).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    let relay = Lone::new(PushBudget { phones_max: 80, ..PushBudget::default() });
+    (0..100).for_each(|number| relay.note(number, 0, heard(0)));
+    (100..200).for_each(|number| relay.note(number, 0, wanted(RECEIPT)));
     relay.pushes(0..1);
-    (200..300).for_each(|number| relay.note(0, number, 1, wanted(Need::Agreement)));
+    (200..300).for_each(|number| relay.note(number, 1, wanted(Need::Agreement)));
     let all = relay.pushes(1..10);
     assert_eq!((all.len(), all.iter().filter(|it| it.1.reason == Agreement).count()), (80, 10));
 }
 
 #[test]
 fn strangers_get_records_at_a_bounded_rate_and_for_a_month() {
-    let relay = service(1);
-    (0..2000).for_each(|number| relay.note(0, number, 0, registers(1)));
+    let relay = lone();
+    (0..2000).for_each(|number| relay.note(number, 0, registers(1)));
     relay.pushes(0..1);
-    assert_eq!(lock(&relay.store).rows.len(), 1000);
+    assert_eq!(relay.records(), 1000);
     relay.pushes(32 * DAY_S..32 * DAY_S + 10);
-    assert!(lock(&relay.store).rows.is_empty());
+    assert_eq!(relay.records(), 0);
 }
 
 #[test]
 fn a_late_word_that_a_token_is_dead_drops_no_newer_one() {
     for (newer, for_ms, kept) in [(None, 0, None), (Some(2), 0, token(2)), (None, 60_000, token(1))]
     {
-        let relay = service(1);
-        relay.note(0, 0, 0, registers(1));
-        relay.note(0, 0, 0, wanted(Need::Agreement));
+        let relay = lone();
+        relay.note(0, 0, registers(1));
+        relay.note(0, 0, wanted(Need::Agreement));
         relay.pushes(0..1);
-        let push = relay.relays[0].plan_pushes(Turns::ALL, time(5)).unwrap().remove(0);
-        newer.inspect(|serial| relay.note(0, 0, 6, registers(*serial)));
+        let push = relay.relay.plan_pushes(Turns::ALL, time(5)).unwrap().remove(0);
+        newer.inspect(|serial| relay.note(0, 6, registers(*serial)));
         relay.pushes(6..7);
-        relay.relays[0].waking.get().unwrap().report(push, PushFate::Dead { for_ms }, 7_000);
+        relay.waking().report(push, PushFate::Dead { for_ms }, 7_000);
         assert_eq!(relay.pushes(7..HOUR_S)[0].1.token, kept);
     }
 }
 
 #[test]
 fn a_question_is_shown_once_and_outside_the_budget() {
-    let relay = service(1);
-    relay.note(0, 0, 0, wanted(Need::Agreement));
+    let relay = lone();
+    relay.note(0, 0, wanted(Need::Agreement));
     assert_eq!(relay.pushes(0..100).len(), 2);
     for (second, shown) in [(100, vec![105]), (1000, vec![])] {
-        relay.note(0, 0, second, asked(1, 1, 1, MailboxRank::Only));
+        relay.note(0, second, asked(1, 1, 1, MailboxRank::Only));
         assert_eq!(relay.times(second..second + 900, PushReason::Question), shown);
     }
     let later = relay.pushes(1900..HOUR_S + 1800);
@@ -279,9 +277,9 @@ fn a_question_is_shown_once_and_outside_the_budget() {
 #[test]
 fn a_flood_of_questions_is_bounded_and_hides_no_other_journals() {
     for (journals, most) in [(1, 6), (100, 24)] {
-        let (relay, mut shown) = (service(1), 0);
+        let (relay, mut shown) = (lone(), 0);
         let ask = |second, journal| {
-            relay.note(0, 0, second, asked(journal, second, journal, MailboxRank::Only))
+            relay.note(0, second, asked(journal, second, journal, MailboxRank::Only))
         };
         for minute in 0..23 * 60 {
             ask(minute * 60, minute % journals);
@@ -296,35 +294,14 @@ fn a_flood_of_questions_is_bounded_and_hides_no_other_journals() {
 #[test]
 fn a_guardian_that_sleeps_for_days_is_reminded_weekly_while_saves_wait() {
     for end in [heard(20 * DAY_S), Event::Change(Change::Unwanted(RECEIPT))] {
-        let relay = service(1);
-        relay.note(0, 0, 0, wanted(RECEIPT));
+        let relay = lone();
+        relay.note(0, 0, wanted(RECEIPT));
         let times = relay.times(0..20 * DAY_S, Reminder);
         assert_eq!(Vec::from_iter(times.iter().map(|at| at / DAY_S)), [3, 10, 17]);
         assert!(times.windows(2).all(|two| two[1] - two[0] >= 7 * DAY_S));
-        relay.note(0, 0, 20 * DAY_S, end);
+        relay.note(0, 20 * DAY_S, end);
         assert_eq!(relay.pushes(20 * DAY_S..30 * DAY_S), []);
     }
-}
-
-#[test]
-fn a_phones_budget_outlasts_a_wipe_of_the_store() {
-    let mut times = Vec::new();
-    for seconds in [0..HOUR_S / 4, HOUR_S / 4..HOUR_S / 2, HOUR_S / 2..3 * HOUR_S] {
-        let empty = service(1);
-        lock(&empty.store).lost_ms =
-            if times.is_empty() { 0 } else { time(seconds.start).wall_s * 1000 };
-        empty.note(0, 0, seconds.start, wanted(Need::Agreement));
-        times.extend(empty.times(seconds, Agreement));
-    }
-    assert!(times.len() >= 4 && times.windows(3).all(|it| it[2] - it[0] >= HOUR_S), "{times:?}");
-}
-
-#[test]
-fn a_restore_under_a_clock_that_was_far_ahead_does_not_stop_pushes_until_that_date() {
-    let restored = service(1);
-    lock(&restored.store).lost_ms = time(365 * DAY_S).wall_s * 1000;
-    restored.note(0, 0, 0, wanted(Need::Agreement));
-    assert_eq!(restored.times(0..HOUR_S / 4, Agreement).len(), 2);
 }
 
 #[test]
@@ -332,12 +309,8 @@ fn a_restore_under_a_clock_that_was_far_ahead_does_not_stop_pushes_until_that_da
 fn known_issue_a_phones_budget_outlasts_a_wipe_of_a_relays_folder() {
     let mut times = Vec::new();
     for start in [0, HOUR_S / 4] {
-        let depot = StoreDepot::new(MemoryDisk::default().store()).unwrap();
-        let relay = Mailboxes::new(Box::new(depot), Limits::relay(), 0, 1);
-        let ways = PushWays { wakes_by_key: true, ..PushWays::default() };
-        relay.wake_phones(Waking::new(PushBudget::default(), ways, 0));
-        let empty = Service { relays: vec![relay], ..service(0) };
-        empty.note(0, 0, start, wanted(Need::Agreement));
+        let empty = lone();
+        empty.note(0, start, wanted(Need::Agreement));
         times.extend(empty.times(start..start + HOUR_S / 4, Agreement));
     }
     assert!(times.len() <= 2, "{} pushes in an hour", times.len());

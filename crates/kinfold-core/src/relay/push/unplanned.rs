@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Note, Waking};
 use crate::journal::Journal;
-use crate::relay::checkout::Post;
+use crate::relay::stake::Post;
 use crate::relay::{Mailboxes, lock};
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::Digest;
@@ -41,13 +41,13 @@ impl Waking {
     pub(super) fn post(
         self: &Arc<Self>,
         (journal, rows): (&Journal, &mut Rows),
-        (relay, now): (&Mailboxes, Time),
+        now: Time,
         notes: Vec<Note>,
     ) -> Result<Post> {
         let phones = Vec::from_iter(notes.iter().filter(|it| it.is_question()).map(|it| it.phone));
         let (waking, id, mut marked) = (self.clone(), journal.id, None);
         if !phones.is_empty() {
-            let (planner, wall_s) = (self.id, relay.by_the_store(now).wall_s);
+            let (planner, wall_s) = (self.id, now.wall_s);
             let mark = Mark { planner, wall_s, digest: journal.digest() };
             rows.put(&row(), &mark)?;
             marked = Some(Marked { id, mark, phones, due_ms: now.monotonic_ms });
@@ -60,14 +60,10 @@ impl Waking {
     }
 
     /// Removes a mark whose relay has died, and says whether there was one.
-    pub(super) fn take_stale_mark(
-        &self,
-        rows: &mut Rows,
-        (relay, now): (&Mailboxes, Time),
-    ) -> Result<bool> {
-        let is_stale = rows.get::<Mark>(&row())?.is_some_and(|mark| {
-            mark.is_old(relay, now) || (mark.planner != self.id && !relay.depot.is_shared())
-        });
+    pub(super) fn take_stale_mark(&self, rows: &mut Rows, now: Time) -> Result<bool> {
+        let is_stale = rows
+            .get::<Mark>(&row())?
+            .is_some_and(|mark| mark.is_old(now) || mark.planner != self.id);
         if is_stale {
             rows.delete(&row())?;
         }
@@ -86,14 +82,14 @@ impl Mailboxes {
         for marked in due {
             let is_held = marked.is_held_by(waking);
             let may_be_there = is_held || self.remove_mark(&marked, now)?.unwrap_or(true);
-            if may_be_there && !marked.mark.is_old(self, now) {
+            if may_be_there && !marked.mark.is_old(now) {
                 lock(&waking.marked).push(Marked { due_ms: now.monotonic_ms + AGAIN_MS, ..marked });
             }
         }
         Ok(())
     }
 
-    /// Says whether it was there, unless the mailbox is out of reach.
+    /// Says whether it was there, unless the mailbox is damaged.
     fn remove_mark(&self, marked: &Marked, now: Time) -> Result<Option<bool>> {
         self.look_into(marked.id, now, |mailbox, replica| {
             let is_there = replica.rows.get(&row())? == Some(marked.mark);
@@ -107,8 +103,8 @@ impl Mailboxes {
 }
 
 impl Mark {
-    fn is_old(self, relay: &Mailboxes, now: Time) -> bool {
-        self.wall_s.abs_diff(relay.by_the_store(now).wall_s) >= STALE_S
+    fn is_old(self, now: Time) -> bool {
+        self.wall_s.abs_diff(now.wall_s) >= STALE_S
     }
 }
 

@@ -170,7 +170,7 @@ impl TwinLink {
             if disk.damaged.is_empty() { disk.certainty } else { Certainty::Damaged }
         };
         let before = certainty();
-        let Some(contents) = self.unless_damaged(span.contents(twins.depot.disk()))? else {
+        let Some(contents) = self.unless_damaged(span.contents(&*twins.depot))? else {
             return Ok(());
         };
         let certainty = before.min(certainty());
@@ -206,7 +206,7 @@ impl TwinLink {
                 Next::Pull(id) => self.pull(id, super::pulls::Cause::Tour, now)?,
                 // The other twin may have brought it meanwhile.
                 Next::Check(tour, span, theirs) => match self
-                    .unless_damaged(span.sum(twins.depot.disk()))?
+                    .unless_damaged(span.sum(&*twins.depot))?
                 {
                     Some(ours) if ours == theirs => _ = self.with_tour(tour, |it| it.asked = None),
                     _ => {
@@ -227,7 +227,7 @@ impl TwinLink {
 
     /// The parts of `span` that may differ, and the mailboxes that do.
     fn sift(&self, twins: &Twins, span: Span, contents: Contents) -> Result<Sifted, DiskError> {
-        let depot = twins.depot.disk();
+        let depot = &*twins.depot;
         match contents {
             Contents::Sums(sums) => {
                 (sums.len() != span.parts().count()).then(|| self.close(TwinEnd::Malformed));

@@ -15,8 +15,8 @@ use crate::ids::{decode, encode};
 use crate::layout::Partition;
 use crate::limits::TWIN_DAMAGED_MAX;
 use crate::relay::alone::Alone;
-use crate::relay::checkout::{Outcome, Stake, Tick};
-use crate::relay::{Cells, Mailboxes, lock};
+use crate::relay::stake::{Outcome, Stake, Tick};
+use crate::relay::{Mailboxes, lock};
 use crate::{Hash, JournalId, Result, Time};
 
 /// What a relay of a cell knows of its own disk, or of one mailbox on it. The least comes first.
@@ -230,7 +230,7 @@ impl Mailboxes {
     /// The state, once it has taken account of what the depot has lost.
     pub(super) fn reviewed_state<'a>(&self, twins: &'a Twins) -> MutexGuard<'a, State> {
         let mut state = twins.state();
-        let losses = twins.depot.disk().take_losses();
+        let losses = twins.depot.take_losses();
         losses.mailboxes.iter().for_each(|id| state.note_damage(*id, self.tick()));
         if losses.has_unnamed {
             state.start_again(Certainty::New, self.tick());

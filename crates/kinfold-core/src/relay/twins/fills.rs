@@ -11,7 +11,7 @@ use super::{Certainty, Twin, TwinLane, TwinLink};
 use crate::JournalId;
 use crate::limits::TWIN_FILLS_MAX;
 use crate::relay::Mailboxes;
-use crate::relay::checkout::Tick;
+use crate::relay::stake::Tick;
 
 /// One guardian's `Filled`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -79,10 +79,10 @@ impl Mailboxes {
         let (foreign, mut ids) = (Vec::from_iter(state.moves.foreign()), Vec::new());
         drop(state);
         self.ban_numbers.forget(|id| foreign.binary_search(&Partition::of(&id.0)).is_ok());
-        let sums = twins.depot.disk().partition_sums()?;
+        let sums = twins.depot.partition_sums()?;
         for partition in foreign.into_iter().filter(|it| sums[it.index()] != 0) {
             if ids.len() < TWIN_DROPS_MAX {
-                twins.depot.disk().list(Span::of(partition).ids(), &mut |it| ids.push(it.id))?;
+                twins.depot.list(Span::of(partition).ids(), &mut |it| ids.push(it.id))?;
             }
         }
         ids.truncate(TWIN_DROPS_MAX);

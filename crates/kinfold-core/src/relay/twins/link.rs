@@ -9,7 +9,7 @@ use super::inflow::Inflow;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
-use crate::relay::{Cells, Mailboxes, lock};
+use crate::relay::{Mailboxes, lock};
 use crate::{Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.

@@ -6,7 +6,7 @@ use super::Certainty;
 use crate::Time;
 use crate::layout::Partition;
 use crate::relay::Mailboxes;
-use crate::relay::checkout::Tick;
+use crate::relay::stake::Tick;
 
 impl Mailboxes {
     /// When it last had to do as if it had just started, and whether nothing came before that, since its cell is new.

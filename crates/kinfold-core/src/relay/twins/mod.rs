@@ -62,7 +62,7 @@ use self::moves::Peer;
 use self::wire::TwinMessage;
 pub(super) use self::wire::{Goods, Lacks};
 use super::alone::Alone;
-use super::checkout::Tick;
+use super::stake::Tick;
 use super::{CELL_WAIT_MS, Cell, Mailboxes, TEND_MS, lock};
 use crate::layout::{Layout, Site};
 use crate::wire::Digest;
@@ -198,7 +198,7 @@ impl Twins {
 
     /// Whether no two disks in reach, its own among them, have room for more from phones.
     pub fn is_short(&self) -> bool {
-        self.depot.disk().is_short() || self.are_others_short.load(Relaxed)
+        self.depot.is_short() || self.are_others_short.load(Relaxed)
     }
 
     /// Says that the digest of a mailbox has changed in the depot's index.
@@ -248,7 +248,7 @@ impl Mailboxes {
     /// The digest of a mailbox's last commit, if the depot knows it.
     pub(super) fn indexed_digest(&self, id: JournalId) -> Option<Digest> {
         let mut digest = None;
-        self.twins.as_ref()?.depot.disk().list(id..=id, &mut |it| digest = it.digest).ok()?;
+        self.twins.as_ref()?.depot.list(id..=id, &mut |it| digest = it.digest).ok()?;
         digest
     }
 

@@ -76,7 +76,7 @@ impl Mailboxes {
         }
         let all_out_ms = state.twins.values().map(Twin::out_ms).max().unwrap_or(0);
         state.is_full = self.is_disk_full();
-        let is_short = twins.depot.disk().is_short();
+        let is_short = twins.depot.is_short();
         let roomy = state.twins.values().filter(|it| !it.is_out && !it.report.is_short).count();
         let is_any_short = state.twins.values().any(|it| it.report.is_short);
         twins.are_others_short.store(roomy == 0 && is_any_short, Relaxed);

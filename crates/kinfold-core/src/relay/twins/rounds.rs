@@ -15,7 +15,7 @@ use super::wire::{Goods, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink};
 use crate::ids::encode_into;
 use crate::limits::TWIN_FRAME_BYTES_FULL;
-use crate::relay::checkout::{Outcome, Stake};
+use crate::relay::stake::{Outcome, Stake};
 use crate::relay::{CELL_WAIT_MS, Mailboxes};
 use crate::{JournalId, Result, Time};
 

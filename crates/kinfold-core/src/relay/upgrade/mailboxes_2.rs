@@ -3,7 +3,7 @@
 use crate::journal::Journal;
 use crate::rows::{RowKey, Rows, Table};
 use crate::sync::proposed_phones;
-use crate::{DiskError, Error, JournalId, Mailboxes, Result, Store};
+use crate::{Bin, DiskError, Error, JournalId, Mailboxes, Result, Store};
 
 /// The layout of 0.5.0's rows.
 const ROWS_VERSION: u32 = 2;
@@ -30,7 +30,7 @@ impl Mailboxes {
             }
             from = key.end();
         }
-        Ok(self.depot.commit(0, Vec::new()).map(drop)?)
+        Ok(self.depot.sync()?)
     }
 
     fn copy(&self, old: &mut Rows, id: JournalId, prefixes: [RowKey; 2]) -> Result<()> {
@@ -48,19 +48,17 @@ impl Mailboxes {
         let seats = journal.epoch.seats().map(|(_, seat)| seat.phone());
         let mut phones = seats.chain(proposed_phones(&journal, &mut rows)?);
         drop(rows);
-        let mut draft = self.opened(id)?.draft;
-        Ok(phones.try_for_each(|phone| draft.seat(phone, true))?)
+        Ok(phones.try_for_each(|phone| self.depot.seat(id, phone, true))?)
     }
 
     fn emptied(&self, id: JournalId) -> Result<Rows> {
-        let mut draft = self.opened(id)?.draft;
-        Ok(Rows::new(draft.forget()?))
+        Ok(Rows::new(self.depot.emptied(id)?))
     }
 
     /// The mailbox, if the depot has all of it. The summary of a half copy has the old layout, so it
     /// reads as damaged.
     fn copied(&self, id: JournalId) -> Result<Option<(Journal, Rows)>> {
-        let mut rows = Rows::new(self.opened(id)?.rows?);
+        let mut rows = Rows::new(self.depot.open(Bin::Mailbox(id))?);
         let journal = Journal::load(&mut rows, id)?;
         Ok((journal.root.chain > 0).then_some((journal, rows)))
     }

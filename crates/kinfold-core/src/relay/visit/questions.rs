@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Arrived, Visit};
 use crate::relay::CELL_WAIT_MS;
-use crate::relay::checkout::{Outcome, Stake, Tick};
+use crate::relay::stake::{Outcome, Stake, Tick};
 use crate::relay::twins::Passed;
 use crate::wire::Message;
 use crate::{JournalId, Time};
@@ -37,7 +37,7 @@ impl Questions {
 
     /// Where their frames began.
     pub fn offsets(&self) -> impl Iterator<Item = u64> {
-        self.waiting.values().filter_map(|line| line.front()?.batch.offset)
+        self.waiting.values().filter_map(|line| Some(line.front()?.batch.offset))
     }
 
     /// When the oldest is refused.

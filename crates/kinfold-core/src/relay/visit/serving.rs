@@ -6,13 +6,11 @@ use std::sync::MutexGuard;
 use super::uploading::Next;
 use super::{Arrived, Blocking, PUT_OFF_BYTES_MAX, Visit};
 use crate::limits::LINK_CHANNELS_MAX;
-use crate::relay::ahead::{AHEAD_JOURNALS_MAX, needs_no_fetch};
 use crate::relay::cache::Shared;
-use crate::relay::commits::unless_passing;
 use crate::relay::held::{Cause, Part};
 use crate::relay::line::{Need, Verdict};
 use crate::relay::mailbox::Caller;
-use crate::relay::{CELL_WAIT_MS, Mailbox, lock};
+use crate::relay::{Mailbox, lock};
 use crate::statement::{Kind, Statement};
 use crate::sync::{BUSY_MS, CROWD_MS, Turn};
 use crate::wire::Message;
@@ -20,35 +18,26 @@ use crate::{DiskError, Error, JournalId, Lane, Result, Time};
 
 /// Goods for more mailboxes than this are lengthy work, whose thread then saves them too.
 const UNSAVED_JOURNALS_MAX: usize = 4;
-/// A relay that is behind reads only so many of a link's heads at first, since they may show a backlog.
-const LOOK_JOURNALS: usize = 2;
 
 impl Visit {
-    /// Whether it may still take goods, after a lost swap or a question's round. Go on working until then, even once the
+    /// Whether it may still take goods, after a question's round. Go on working until then, even once the
     /// link has ended: a phone on an errand hangs up as soon as it has sent them.
     pub fn may_take_again(&self) -> bool {
         self.first_unhandled().is_some() && !self.is_over && !self.relay.is_alone()
     }
 
-    /// Sends what the cells have committed, and lines up again what they have refused.
+    /// Sends what has been committed, and lets the questions pass whose rounds have ended.
     pub(super) fn settle(&mut self, now: Time) {
         let link = (&mut self.session, &mut self.counters);
-        let again = self.held.settle(link, !self.relay.is_alone(), now.monotonic_ms);
-        self.take_again(again);
+        self.held.settle(link, !self.relay.is_alone(), now.monotonic_ms);
         self.settle_questions(now);
     }
 
     /// Takes what is in a hurry or costs next to nothing, and puts off the other questions.
     pub(super) fn handle(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
-        let hurried = || self.batches.iter().filter(|it| it.is_hurried);
-        if blocking == Blocking::Avoided && hurried().nth(UNSAVED_JOURNALS_MAX).is_some() {
+        let mut hurried = self.batches.iter().filter(|it| it.is_hurried);
+        if blocking == Blocking::Avoided && hurried.nth(UNSAVED_JOURNALS_MAX).is_some() {
             return Ok(false);
-        }
-        if blocking == Blocking::Allowed && self.relay.depot.is_shared() {
-            let batches = hurried().filter_map(|it| Some((it.id?, &it.messages[..])));
-            let batches = Vec::from_iter(batches.take(AHEAD_JOURNALS_MAX));
-            self.relay.load_ahead(&batches);
-            self.relay.read_ahead(&batches, &mut self.unread);
         }
         loop {
             let index = match self.next_batch(now, blocking)? {
@@ -64,37 +53,19 @@ impl Visit {
         }
     }
 
-    /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox,
-    /// or in a shared store two.
+    /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox.
     pub(super) fn answer_put_off(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
-        let mut read_to = None;
         while let Some(&id) = self.put_off.keys().next()
             && !self.awaits_reader()
             && let need = if self.backlogs.is_empty() { Need::Look } else { Need::Load }
             && (self.session.has_permit() || self.gets_place(need, now))
             && let Some(shared) = self.channel(id, now)
         {
-            if blocking == Blocking::Allowed && self.relay.depot.is_shared() && read_to < Some(id) {
-                let batches = self.put_off.iter().map(|(id, messages)| (*id, &messages[..]));
-                let is_first_look = need == Need::Look && read_to.is_none();
-                let count = match is_first_look && self.relay.gate.is_behind(now.monotonic_ms) {
-                    true => LOOK_JOURNALS,
-                    false => AHEAD_JOURNALS_MAX,
-                };
-                let batches = Vec::from_iter(batches.take(count));
-                self.relay.load_ahead(&batches);
-                self.relay.read_ahead(&batches, &mut self.unread);
-                read_to = batches.last().map(|(id, _)| *id);
-            }
-            if self.relay.is_out_of_reach(id) {
-                self.refuse_unreached(id);
-                continue;
-            }
             let Some(mut mailbox) = self.acquire(&shared, blocking, false) else {
                 return Ok(false);
             };
             let messages = self.put_off.remove(&id).unwrap_or_default();
-            self.serve_messages((id, &mut mailbox), (messages, None, None), now, blocking)?;
+            self.serve_messages((id, &mut mailbox), (messages, None), now, blocking)?;
         }
         Ok(true)
     }
@@ -114,13 +85,6 @@ impl Visit {
             if let Turn::Page(id) = turn
                 && let Some(shared) = self.channel(id, now)
             {
-                if self.relay.is_out_of_reach(id) {
-                    self.refuse_unreached(id);
-                    continue;
-                }
-                if blocking == Blocking::Allowed {
-                    self.relay.read_backlog(id, &mut self.unread);
-                }
                 let Some(mut mailbox) = self.acquire(&shared, blocking, true) else {
                     return Ok(false);
                 };
@@ -176,50 +140,27 @@ impl Visit {
         };
         // What was refused may have said that the journal is not new.
         let is_genesis = |message: &Message| matches!(message, Message::Commit(0, _));
-        if self.relay.is_out_of_reach(id)
-            || (self.held.is_refused(id) && batch.messages.iter().any(is_genesis))
-        {
-            (!batch.messages.is_empty()).then(|| self.refuse_unreached(id));
+        if self.held.is_refused(id) && batch.messages.iter().any(is_genesis) {
+            self.refuse_unreached(id);
             return Ok(None);
         }
         let mailbox = match batch.is_hurried {
-            true => self.acquire(&shared, blocking, false).or_else(|| {
-                let mut mailbox = shared.try_lock().ok()?;
-                needs_no_fetch(&mut mailbox, &batch.messages).then_some(mailbox)
-            }),
+            true => self.acquire(&shared, blocking, false),
             false if self.backlogs.contains(&id) || self.awaits_reader() => None,
             false => self.acquire(&shared, Blocking::Avoided, false),
         };
         if batch.is_hurried && mailbox.is_none() {
             return Ok(Some(batch));
         }
-        let Arrived { mut messages, offset, since_ms, .. } = batch;
-        if messages.is_empty() {
-            let stale = mailbox.filter(|mailbox| mailbox.owes_news());
-            let told = stale.map(|mut it| it.look(&self.relay, now, |_, _| Ok(())));
-            return unless_passing(told.transpose()).map(|_| None);
-        }
+        let Arrived { mut messages, offset, .. } = batch;
         messages.splice(..0, self.put_off.remove(&id).unwrap_or_default());
         match mailbox {
-            Some(mut mailbox) => self.serve_messages(
-                (id, &mut mailbox),
-                (messages, offset, since_ms),
-                now,
-                blocking,
-            )?,
+            Some(mut mailbox) => {
+                self.serve_messages((id, &mut mailbox), (messages, Some(offset)), now, blocking)?
+            }
             None => drop(self.put_off.insert(id, messages)),
         }
         Ok(None)
-    }
-
-    fn take_again(&mut self, causes: Vec<(JournalId, Cause)>) {
-        for (id, cause) in causes.into_iter().rev() {
-            let (messages, offset, since_ms) =
-                (cause.messages(), cause.offset, Some(cause.since_ms));
-            let batch = Arrived { id: Some(id), messages, is_hurried: true, offset, since_ms };
-            self.batches.push_front(batch);
-            self.inbox.wake();
-        }
     }
 
     pub(super) fn refuse_unreached(&mut self, id: JournalId) {
@@ -253,12 +194,11 @@ impl Visit {
     fn serve_messages(
         &mut self,
         to: (JournalId, &mut Mailbox),
-        (messages, offset, since_ms): (Vec<Message>, Option<u64>, Option<u64>),
+        (messages, offset): (Vec<Message>, Option<u64>),
         now: Time,
         blocking: Blocking,
     ) -> Result<()> {
-        let since_ms = since_ms.unwrap_or(now.monotonic_ms);
-        let cause = Cause::of(&messages, offset, since_ms, self.relay.depot.is_shared());
+        let cause = Cause::of(&messages, offset, now.monotonic_ms);
         self.session.set_aside();
         self.serve(to, cause, (now, blocking), |it, caller| it.handle(caller, messages))
     }
@@ -282,14 +222,14 @@ impl Visit {
         match session.is_sending(id) || counters.busy_sent > busy_before {
             true => self.backlogs.insert(id),
             // A note must not cost its journal's photo the way into the line.
-            false => cause.reviews_backlog() && self.backlogs.remove(&id),
+            false => cause.reviews_backlog && self.backlogs.remove(&id),
         };
         let said = session.take_aside(id);
         let Err(error) = served else {
             if let Some(said) = said {
-                let (stake, came_at, news) = (mailbox.take_stake(), self.came_at, Vec::new());
+                let (stake, news) = (mailbox.stake(), Vec::new());
                 let (clearance, is_watched) = (mailbox.clearance(inbox), false);
-                let part = Part { said, stake, clearance, came_at, cause, news, is_watched };
+                let part = Part { said, stake, clearance, cause, news, is_watched };
                 held.add(session, id, part);
             }
             // Or the one thread that commits would have to save every mailbox.
@@ -299,23 +239,9 @@ impl Visit {
             };
         };
         said.inspect(|said| session.discard(id, said));
-        match error {
-            Error::Disk(DiskError::Damaged(_)) => {
-                held.refuse((session, counters), id, BUSY_MS);
-                return mailbox.forget_damaged(relay, now);
-            }
-            Error::Disk(DiskError::Replaced)
-                if now.monotonic_ms < cause.since_ms + CELL_WAIT_MS =>
-            {
-                let again = held.undo((session, counters), id, Some(cause));
-                self.take_again(again);
-            }
-            Error::Disk(DiskError::Replaced | DiskError::Unavailable(_)) => {
-                self.refuse_unreached(id)
-            }
-            error => return Err(error),
-        }
-        Ok(())
+        let Error::Disk(DiskError::Damaged(_)) = error else { return Err(error) };
+        held.refuse((session, counters), id, BUSY_MS);
+        mailbox.forget_damaged(relay, now)
     }
 
     /// The mailbox of journal `id`, unless a bound forbids this link another.
@@ -330,7 +256,7 @@ impl Visit {
     }
 
     /// Locks a mailbox, unless that or its use would block and must not. All but a page read few
-    /// leaves, which is quick enough on the relay's own disk.
+    /// leaves, which is quick enough.
     pub(super) fn acquire<'a>(
         &self,
         shared: &'a Shared,
@@ -341,14 +267,11 @@ impl Visit {
             Blocking::Allowed => lock(shared),
             Blocking::Avoided | Blocking::Lengthy => shared.try_lock().ok()?,
         };
-        mailbox.drop_if_void(&self.relay);
         if blocking == Blocking::Lengthy {
             mailbox.load_at_hand(&self.relay);
         }
-        let is_ready = match is_page || self.relay.depot.is_shared() {
-            true if !(is_page && blocking == Blocking::Lengthy) => mailbox.is_resident(),
-            _ => mailbox.is_loaded(),
-        };
+        let needs_all_rows = is_page && blocking != Blocking::Lengthy;
+        let is_ready = if needs_all_rows { mailbox.is_resident() } else { mailbox.is_loaded() };
         (is_ready || blocking == Blocking::Allowed).then_some(mailbox)
     }
 }

@@ -56,14 +56,14 @@ impl Uploading {
 
     /// The journal of which `batch` has nothing but chunks that may wait.
     fn journal_of(&self, batch: &Arrived) -> Option<JournalId> {
-        batch.id.filter(|_| batch.offset >= Some(self.passed_to) && batch.is_new_chunks())
+        batch.id.filter(|_| batch.offset >= self.passed_to && batch.has_only_chunks())
     }
 }
 
 impl Arrived {
-    fn is_new_chunks(&self) -> bool {
+    fn has_only_chunks(&self) -> bool {
         let is_chunks = |it: &Message| it.run().is_some_and(|run| run.log.lane == Lane::Bulk);
-        self.since_ms.is_none() && !self.messages.is_empty() && self.messages.iter().all(is_chunks)
+        !self.messages.is_empty() && self.messages.iter().all(is_chunks)
     }
 }
 
@@ -73,7 +73,7 @@ impl Visit {
     pub fn gather_chunks(&mut self) -> bool {
         let id = self.batches.front().and_then(|first| first.id);
         if self.uploading.is_waiting()
-            || !self.batches.iter().all(|it| it.id == id && it.is_new_chunks())
+            || !self.batches.iter().all(|it| it.id == id && it.has_only_chunks())
         {
             return false;
         }
@@ -101,11 +101,11 @@ impl Visit {
         };
         let next = loop {
             let chunks = Vec::from_iter(self.chunks_of(id));
-            let last_offset = chunks.last().and_then(|it| it.offset);
+            let last_offset = chunks.last().map(|it| it.offset);
             if std::mem::replace(&mut waiting.last_offset, last_offset) != last_offset {
                 waiting.quiet_ms = now_ms + QUIET_MS;
             }
-            let behind = self.batches.iter().filter(|it| it.id == Some(id) && it.offset.is_some());
+            let behind = self.batches.iter().filter(|it| it.id == Some(id));
             let behind = Vec::from_iter(behind.skip(chunks.len()).flat_map(|it| &it.messages));
             if behind.iter().any(|message| message.is_goods()) {
                 waiting.deadline_ms = waiting.deadline_ms.min(now_ms + HURRIED_MS);
@@ -114,7 +114,7 @@ impl Visit {
             let bytes = runs().map(Run::weight_bytes).sum::<u64>() as usize;
             let has_ended =
                 !behind.is_empty() || waiting.gather_until_ms.min(waiting.quiet_ms) <= now_ms;
-            let unhandled = self.session.arrived_bytes() - chunks[0].offset.unwrap_or(0);
+            let unhandled = self.session.arrived_bytes() - chunks[0].offset;
             upload
                 .hold(&self.relay, unhandled as usize + self.batches.len() * super::MESSAGE_BYTES);
             match upload.needs() {
@@ -129,9 +129,7 @@ impl Visit {
                 Needs::Note if bytes < BYTES_MIN && has_ended => break Ok(None),
                 Needs::Note if bytes >= BYTES_MIN => {
                     let first = runs().next().map(|run| (run.log, run.first));
-                    let (Some(shared), Some(first), false) =
-                        (self.channel(id, now), first, self.relay.is_out_of_reach(id))
-                    else {
+                    let (Some(shared), Some(first)) = (self.channel(id, now), first) else {
                         break Ok(None);
                     };
                     let Some(mut mailbox) = self.acquire(&shared, blocking, false) else {
@@ -152,7 +150,7 @@ impl Visit {
                     break Err(self
                         .batches
                         .iter()
-                        .position(|it| it.id != Some(id) || it.offset.is_none())
+                        .position(|it| it.id != Some(id))
                         .map_or(Next::Wait, Next::Handle));
                 }
             }
@@ -175,18 +173,18 @@ impl Visit {
 
     /// The journal's first batches, for as long as they may wait.
     fn chunks_of(&self, id: JournalId) -> impl Iterator<Item = &Arrived> {
-        let own = self.batches.iter().filter(move |it| it.id == Some(id) && it.offset.is_some());
+        let own = self.batches.iter().filter(move |it| it.id == Some(id));
         own.take_while(|batch| self.uploading.journal_of(batch).is_some())
     }
 
     /// Lets `count` of those pass. If they are in an `object`, they become one batch that names it.
     fn end_wait(&mut self, id: JournalId, object: Option<ObjectName>, count: usize) {
-        let last = self.chunks_of(id).take(count).last().and_then(|batch| batch.offset);
+        let last = self.chunks_of(id).take(count).last().map(|batch| batch.offset);
         self.uploading.passed_to = last.map_or(self.uploading.passed_to, |offset| offset + 1);
         let Some(object) = object else { return };
         let (mut messages, mut left) = (Vec::new(), count);
         self.batches.retain_mut(|batch| {
-            let is_written = left > 0 && batch.id == Some(id) && batch.offset.is_some();
+            let is_written = left > 0 && batch.id == Some(id);
             let is_first = messages.is_empty();
             if is_written {
                 messages.append(&mut batch.messages);

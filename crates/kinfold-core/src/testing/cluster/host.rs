@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::service::Audit;
-use super::{Arrival, MILLISECOND_US, SECOND_US, Service, Tie};
+use super::{Arrival, MILLISECOND_US, SECOND_US, Tie};
 use crate::layout::{Kept, Layout, Post};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
@@ -29,9 +28,7 @@ pub struct Host {
     pub node: Option<Box<Node>>,
     /// The same for a relay.
     pub relay: Option<Box<RelayNode>>,
-    /// The store that a relay uses in place of its disk, and its site.
-    pub service: Option<(Service, usize)>,
-    /// The site of a relay that has a disk of its own.
+    /// The site of a relay.
     pub site: Option<usize>,
     /// A relay's place in a cell.
     pub membership: Option<Membership>,
@@ -66,7 +63,6 @@ pub struct Host {
     /// The disk errors for which its node was dropped.
     pub failures: Vec<DiskError>,
     pub(super) is_relay: bool,
-    pub(super) audit: Audit,
     pub(super) twin_links: BTreeMap<Tie, LinkId>,
     openings: u32,
     pub(super) has_been_in_cell: bool,
@@ -105,11 +101,6 @@ impl Host {
         self.open_end().map(Endpoint::counters)
     }
 
-    /// The site of a relay, if it is in one.
-    pub fn site(&self) -> Option<usize> {
-        self.site.or(self.service.as_ref().map(|(_, site)| *site))
-    }
-
     pub(super) fn timer_ms(&self) -> Option<u64> {
         self.open_end()?.next_timer()
     }
@@ -126,13 +117,9 @@ impl Host {
     ) -> Result<()> {
         let (store, config) = (self.disk.store(), self.config.clone());
         if self.is_relay {
-            self.audit = Audit::default();
             self.load_layout()?;
-            let mut relay = match (&self.service, self.membership.clone()) {
-                (Some((service, site)), _) => {
-                    RelayNode::on(service.connect(id, *site), config.limits, now)
-                }
-                (None, Some(membership)) => {
+            let mut relay = match self.membership.clone() {
+                Some(membership) => {
                     let relay = RelayNode::in_cell(store, config.limits, membership, now)?;
                     // As `service init` does for a new cell.
                     if !std::mem::replace(&mut self.has_been_in_cell, true) {
@@ -140,7 +127,7 @@ impl Host {
                     }
                     relay
                 }
-                (None, None) => RelayNode::open(store, config.limits, now)?,
+                None => RelayNode::open(store, config.limits, now)?,
             };
             if let Some(budget) = self.push_budget {
                 self.openings += 1;

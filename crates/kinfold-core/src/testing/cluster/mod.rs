@@ -9,7 +9,6 @@ mod bucket;
 mod cells;
 mod host;
 mod network;
-mod service;
 mod sites;
 mod surroundings;
 mod talk;
@@ -22,7 +21,6 @@ pub use self::cells::{Audited, Compared, Tie};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
-pub use self::service::{Backup, FAILOVER_MS, Service, Trips};
 pub use self::sites::{SITES, SiteHealth};
 pub use self::surroundings::{Apps, Calm, Weather};
 use crate::{
@@ -362,7 +360,6 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             return self.with_host(id, end).is_some();
         }
         let hand = |host: &mut Host, _: &mut A| {
-            host.note_for_service(&arrival);
             match (arrival, host.end()) {
                 (Arrival::LinkUp(link, peer), Some(end)) => end.link_up(link, peer),
                 (Arrival::LinkDown(link), Some(end)) => end.link_down(link),
@@ -416,7 +413,6 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         });
         let Some(outputs) = flushed else { return false };
         self.peers[id].node.iter().for_each(|node| self.weather.flushed(id, node));
-        self.follow_service(id, &outputs);
         self.follow_cell(id, &outputs);
         for output in outputs {
             match output {
@@ -489,7 +485,6 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             (None, Mode::Stepwise) => return None,
         };
         let (now, host) = (self.time(id), &mut self.peers[id]);
-        host.service.iter().for_each(|(service, _)| service.set_time(now));
         host.end().into_iter().for_each(|end| end.set_time(now));
         let result = opened.and_then(|()| work(host, &mut self.apps));
         self.weather.watch(id, &host.disk);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::agenda::{Agenda, MILLISECOND_US};
 use super::{HostId, Tie, Weather};
-use crate::{Contact, JournalId, LinkId, PeerKey};
+use crate::{Contact, LinkId, PeerKey};
 
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
@@ -25,8 +25,6 @@ pub enum Arrival {
     Errand(Option<LinkId>, Contact, Vec<Vec<u8>>),
     /// A frame has come.
     Frame(LinkId, Vec<u8>),
-    /// Some relay of its service has committed these heads.
-    News(Vec<(JournalId, u64)>),
     /// It has a link to another relay of its service.
     TwinUp(LinkId, Tie),
     /// It dials the twins to which it has no link.

@@ -1,7 +1,7 @@
 //! The three sites of a cluster's relays, and their faults.
 
-use super::{Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, SECOND_US, Weather};
-use crate::{Error, Hash, LinkId, Output};
+use super::{Apps, Cluster, HostId, SECOND_US, Weather};
+use crate::{Hash, LinkId};
 
 /// How many sites there are.
 pub const SITES: usize = 3;
@@ -25,32 +25,17 @@ pub enum SiteHealth {
 impl<W: Weather, A: Apps> Cluster<W, A> {
     /// Has a site fail, with its relays. Faults add up, and [`SiteHealth::Up`] ends them all.
     pub fn set_site(&mut self, index: usize, site: SiteHealth) {
-        let monotonic_ms = self.start.monotonic_ms + self.now_us() / MILLISECOND_US;
-        if let Some((service, _)) = self.peers.iter().find_map(|it| it.service.as_ref()) {
-            service.set_time(crate::Time { monotonic_ms, ..self.time(0) });
-            service.set_site(index, site);
-        }
         if matches!(site, SiteHealth::Cut | SiteHealth::Up) {
             self.cut_sites[index] = site == SiteHealth::Cut;
             self.part_sites();
         }
-        for id in 0..self.peers.len() {
-            if self.peers[id].site() == Some(index) {
-                self.set_relay(id, site);
-            }
-            let (now, host) = (self.time(id), &mut self.peers[id]);
-            if let Some(relay) = host.relay.as_mut().filter(|_| host.service.is_some()) {
-                relay.set_time(now);
-                relay.note_store_change();
-                self.stir(id);
-            }
-        }
+        self.relays_in(index).into_iter().for_each(|id| self.set_relay(id, site));
         self.call_twins();
     }
 
     /// The relays of a site.
     pub fn relays_in(&self, site: usize) -> Vec<HostId> {
-        (0..self.peers.len()).filter(|id| self.peers[*id].site() == Some(site)).collect()
+        (0..self.peers.len()).filter(|id| self.peers[*id].site == Some(site)).collect()
     }
 
     /// Has the packets that one host sends to another lost, or ends that. Between relays, the
@@ -99,7 +84,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         mut hosts: impl Iterator<Item = HostId>,
     ) -> Vec<HostId> {
         let (mut order, phone) = (Vec::from_iter(hosts.next()), &self.peers[from]);
-        if order.iter().any(|first| self.peers[*first].service.is_some() || self.audit.is_some()) {
+        if self.audit.is_some() {
             order.extend(hosts);
             order.sort_by_cached_key(|to| {
                 let shun_us = phone.shuns_us.get(to).filter(|until_us| **until_us > self.now_us());
@@ -114,43 +99,6 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub(super) fn shun(&mut self, relay: HostId, link: LinkId) {
         if let Some(phone) = self.network.peer(relay, link).filter(|_| self.peers[relay].is_relay) {
             self.peers[phone].shuns_us.insert(relay, self.network.now_us() + SHUN_US);
-        }
-    }
-
-    /// Passes on the news of a relay's flush, and checks its frames.
-    pub(super) fn follow_service(&mut self, id: HostId, outputs: &[Output]) {
-        let Some((service, _)) = self.peers[id].service.clone() else { return };
-        let now_us = self.now_us();
-        let (news, relays) = service.take_news();
-        for relay in relays {
-            self.network.tell(relay, now_us + MILLISECOND_US, Arrival::News(news.clone()));
-        }
-        self.peers[id].audit.note_commits(&service);
-        for output in outputs {
-            match output {
-                Output::Send(link, frame) => {
-                    if let Err(why) = self.peers[id].audit.check(&service, *link, frame) {
-                        self.apps.broke(id, &Error::Invalid(why));
-                    }
-                }
-                Output::Close(link) => self.peers[id].audit.note_end(*link),
-                _ => {}
-            }
-        }
-    }
-}
-
-impl Host {
-    /// Sees what a relay is about to learn, and hands it the news of the others.
-    pub(super) fn note_for_service(&mut self, arrival: &Arrival) {
-        let Some(((service, _), relay)) = self.service.as_ref().zip(self.relay.as_ref()) else {
-            return;
-        };
-        match arrival {
-            Arrival::News(heads) => relay.mailboxes().hear(heads),
-            Arrival::Frame(link, frame) => self.audit.note_arrival(service, *link, frame),
-            Arrival::LinkDown(link) => self.audit.note_end(*link),
-            _ => {}
         }
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use super::Context;
 use crate::cells::bans::{Answer, Order, write_copy};
 use crate::net::Reader;
-use crate::relay::guest::{Watched, commit_due_cells};
+use crate::relay::guest::{Watched, commit_if_due};
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -21,7 +21,7 @@ impl Context {
         let (Self { service, opening, .. }, waits) = (self.clone(), &self.service.waits);
         let give = move || {
             let order = opening.mailboxes.order_ban(journal, is_banned, service.clock.now());
-            commit_due_cells(&service, &opening);
+            commit_if_due(&service, &opening);
             Watched(service).report(order)
         };
         let Some(order) = waits.on_disk_thread(true, give).await?? else {

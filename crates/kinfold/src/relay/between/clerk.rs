@@ -10,7 +10,7 @@ use kinfold_core::backup::{Clerk, Reply, Request};
 use super::Context;
 use crate::cells::greeting::Greeting;
 use crate::net::Reader;
-use crate::relay::guest::{Bell, Watched, commit_due_cells};
+use crate::relay::guest::{Bell, Watched, commit_if_due};
 
 /// Answers, and stops once the operator hangs up. `may_give` if that has the key which signs layouts.
 pub async fn answer(
@@ -56,7 +56,7 @@ async fn poll(context: &Context, mut clerk: Clerk) -> io::Result<(Clerk, Option<
     let work = move || {
         let watched = Watched(service.clone());
         let reply = watched.report(clerk.poll(&|| service.clock.now()));
-        commit_due_cells(&service, &opening);
+        commit_if_due(&service, &opening);
         // The clerk goes first, since the supervisor takes the opening's end for that of all who use the disk.
         (clerk, reply, opening)
     };

@@ -261,7 +261,7 @@ impl Context {
             mailboxes: opening.mailboxes.journal_count().unwrap_or(0),
             held_bytes: opening.mailboxes.counters().held_bytes,
             held_bytes_max: service.options.limits.total_bytes_max,
-            generation: Some(opening.mailboxes.generation(Default::default())),
+            generation: Some(opening.mailboxes.generation()),
             phones: opening.host.connection_count(),
             cell: opening.mailboxes.cell_figures(service.clock.now()),
             twins: between.twins(),

@@ -14,7 +14,7 @@ use tokio::task::JoinHandle;
 use super::Context;
 use super::lanes::Turn;
 use crate::net::{Body, Connection, Reader};
-use crate::relay::guest::{Bell, Watched, commit_due_cells};
+use crate::relay::guest::{Bell, Watched, commit_if_due};
 
 /// Runs until the connection or the link ends, and says why.
 pub async fn pump(
@@ -71,7 +71,7 @@ async fn read(
                 Work::Frame(frame) => link.receive(&frame, clock()).map(drop),
                 Work::Inflow => link.work(&clock),
             })?;
-            commit_due_cells(service, opening);
+            commit_if_due(service, opening);
             io::Result::Ok(())
         })
     };
@@ -83,7 +83,7 @@ async fn read(
         }
         let Context { service, opening, .. } = context;
         let count = Watched(service.clone()).report(link.receive(&frame, service.clock.now()))?;
-        commit_due_cells(service, opening);
+        commit_if_due(service, opening);
         workers.retain(|worker: &JoinHandle<_>| !worker.is_finished());
         workers.extend((0..count).map(|_| spawn(Work::Inflow)));
         while let Some(worker) = workers.pop_if(|_| !link.takes_frames()) {

@@ -9,13 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use kinfold_core::Mailboxes;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use crate::relay::supervisor::{Opening, Service};
-use crate::service::{CellReading, Postgres};
 
 const HOUR: f64 = 3600.0;
 const DAY: f64 = 24.0 * HOUR;
@@ -73,7 +72,6 @@ pub fn gather(service: &Service) -> Registry {
         .for_each(|between| figures.of_service(service, between, opening.as_deref()));
     if let Some(opening) = &opening {
         figures.of_mailboxes(opening);
-        opening.cells.iter().for_each(|cells| figures.of_cells(cells));
     }
     figures.0
 }
@@ -114,7 +112,7 @@ impl Figures {
         for (name, histogram, help) in [
             ("hurried_frame", hurried, "Work on a save, vote or receipt, without its commit"),
             ("other_frame", other, "Work on a frame of a backlog"),
-            ("disk_work", &waits.disk, "Work that had to wait for the disk or a cell"),
+            ("disk_work", &waits.disk, "Work that had to wait for the disk"),
             ("quorum_wait", ended, "From a save's arrival to its quorum, once for each burst"),
             ("oldest_pending", swept, "Each swept mailbox's oldest wait for a quorum, or 0"),
         ] {
@@ -124,7 +122,7 @@ impl Figures {
 
     fn of_mailboxes(&mut self, Opening { mailboxes, host, .. }: &Opening) {
         if let Ok(count) = mailboxes.journal_count() {
-            self.gauge("journals", count, "Mailboxes of the relay, or of its whole service");
+            self.gauge("journals", count, "Mailboxes that the relay holds");
         }
         self.gauge("connections", host.connection_count(), "Connections from phones");
         self.gauge("inbound_bytes", host.arriving_bytes(), "Large frames that are arriving");
@@ -134,7 +132,7 @@ impl Figures {
         self.gauge("links", it.links, "Phones that are being served");
         self.gauge("channels", it.channels, "Journals that are open for those phones");
         self.gauge("held_bytes", it.held_bytes, "The size of all mailboxes, without the bucket");
-        self.counter("facts_stored", it.facts_stored, "Facts taken, and again after a lost swap");
+        self.counter("facts_stored", it.facts_stored, "Facts taken");
         self.counter("statements_stored", it.statements_stored, "Receipts, votes and the like");
         self.counter("commits_applied", it.commits_applied, "Changes that guardians agreed on");
         self.counter("refused", it.refused, "Input that was forged, malformed or from a stranger");
@@ -145,43 +143,9 @@ impl Figures {
         self.counter("frames_received", it.frames_received, "Frames received");
         self.counter("bytes_sent", it.bytes_sent, "Bytes of the frames sent");
         self.counter("bytes_received", it.bytes_received, "Bytes of the frames received");
-        self.counter("store_commits", it.store_commits, "Group commits, to the disk or a cell");
+        self.counter("store_commits", it.store_commits, "Group commits to the disk");
         self.counter("busy_received", it.busy_received, "Always 0 on a relay");
         self.counter("vault_writes", it.vault_writes, "Always 0 on a relay");
-    }
-
-    fn of_cells(&mut self, cells: &Postgres) {
-        let readings = cells.readings();
-        let mut gauge = |name: &str, read: fn(&CellReading) -> i64, help: &str| {
-            let family = Labelled::<Gauge>::default();
-            for cell in &readings {
-                family.get_or_create(&[("cell", cell.name.clone())]).set(read(cell));
-            }
-            self.0.register(format!("cell_{name}"), help, family);
-        };
-        gauge("up", |it| it.is_up.into(), "Whether this relay can commit to the cell");
-        gauge("standbys", |it| it.standbys, "Synchronous standbys outside the primary's site");
-        gauge("lag_bytes", |it| it.lag_bytes, "Log that the slowest standby has yet to flush");
-        gauge("partitions", |it| it.partitions, "Partitions that the cell serves, of 1,024");
-        gauge("journals", |it| it.mailboxes, "Mailboxes in the cell");
-        gauge("held_bytes", |it| it.held_bytes, "The size of the cell's mailboxes");
-        gauge("lease", |it| it.has_lease.into(), "Whether this relay sweeps the cell");
-        let damage = Family::<[(&str, String); 2], Counter>::default();
-        for cell in &readings {
-            for (site, count) in &cell.damage {
-                damage
-                    .get_or_create(&[("cell", cell.name.clone()), ("copy", site.clone())])
-                    .inc_by(*count);
-            }
-        }
-        self.0.register("cell_damage", "Requests that a copy has failed for damage", damage);
-        let (registry, meter) = (&mut self.0, cells.meter().clone());
-        registry.register(
-            "cell_commit_seconds",
-            "Commits, until two sites had them",
-            meter.commits,
-        );
-        registry.register("cell_swaps", "Changes to a mailbox: won, lost or unknown", meter.swaps);
     }
 
     fn of_bucket(&mut self, service: &Service, opening: Option<&Opening>) {

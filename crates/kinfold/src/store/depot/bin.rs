@@ -7,7 +7,7 @@
 mod sealing;
 
 use bytes::Bytes;
-use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor, Wish};
+use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor};
 use smallvec::SmallVec;
 
 use super::head::Head;
@@ -238,12 +238,6 @@ impl<S: Shelf> Store for OpenBin<S> {
 
     fn is_resident(&self) -> bool {
         self.leaves.is_empty()
-    }
-
-    fn wish(&mut self, from: &[u8], to: &[u8]) -> Option<Wish> {
-        let leaves =
-            self.leaves[self.leaf_from(from)..].iter().take_while(|leaf| &leaf.first[..] < to);
-        self.shelf.wish(leaves.filter_map(Leaf::placed))
     }
 
     fn memory_bytes(&self) -> usize {

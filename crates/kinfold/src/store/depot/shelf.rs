@@ -4,7 +4,7 @@
 //! [`OpenBin`](super::OpenBin).
 
 use bytes::Bytes;
-use kinfold_core::{DiskError, Wish};
+use kinfold_core::DiskError;
 
 pub(crate) trait Shelf: Send {
     /// How many of the layers with these lengths the next commit leaves as they are.
@@ -28,11 +28,6 @@ pub(crate) trait Shelf: Send {
 
     /// Several of them, unless they cannot be read, or there is no room to write them again.
     fn leaves_to_join(&mut self, _places: &[u32]) -> Option<Vec<Vec<u8>>> {
-        None
-    }
-
-    /// What to fetch ahead of reading the first of these leaves, each with its place and size.
-    fn wish(&self, _leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
         None
     }
 

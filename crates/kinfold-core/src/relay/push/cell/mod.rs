@@ -40,8 +40,8 @@ use super::plan::Plan;
 use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, Turns};
 use crate::ids::encode;
 use crate::layout::{Layout, Partition, Post};
-use crate::relay::checkout::Tick;
 use crate::relay::forwarding::Couriers;
+use crate::relay::stake::Tick;
 use crate::relay::{CELL_WAIT_MS, Cell, Forwarder, Mailboxes, lock};
 use crate::timers::Timers;
 use crate::{PeerKey, Result, Time};
@@ -153,7 +153,7 @@ impl Mailboxes {
             forwarder,
             own,
             twins: layout.twins_of(own).map(|twin| twin.key).collect(),
-            shelf: Shelf::new(&*self.depot),
+            shelf: Shelf::new(&self.depot),
             letters: Vec::new(),
             pushes: Vec::new(),
             now,

@@ -3,28 +3,28 @@
 use std::collections::BTreeMap;
 
 use super::copy::Copy;
-use crate::relay::{Cells, Mailboxes, RecordSwap, lock};
+use crate::relay::{Alone, Mailboxes, lock};
 use crate::{PeerKey, Result};
 
 /// What has been read and changed since the last sync. Only the holder of the plan's lock writes records.
 pub(super) struct Shelf<'a> {
-    store: &'a dyn Cells,
+    store: &'a Alone,
     /// Each with the bytes that the disk has.
     open: BTreeMap<PeerKey, (Copy, Vec<u8>)>,
 }
 
 impl<'a> Shelf<'a> {
-    pub fn new(store: &'a dyn Cells) -> Self {
+    pub fn new(store: &'a Alone) -> Self {
         Self { store, open: BTreeMap::new() }
     }
 
-    pub fn store(&self) -> &'a dyn Cells {
+    pub fn store(&self) -> &'a Alone {
         self.store
     }
 
     pub fn copy(&mut self, phone: PeerKey) -> Result<&mut Copy> {
         if !self.open.contains_key(&phone) {
-            let (bytes, _) = self.store.records(&[phone]).pop().transpose()?.unwrap_or_default();
+            let bytes = self.store.record(phone)?;
             self.open.insert(phone, (Copy::read(&bytes), bytes));
         }
         Ok(&mut self.open.entry(phone).or_default().0)
@@ -32,10 +32,9 @@ impl<'a> Shelf<'a> {
 
     pub fn sync(&mut self) -> Result<()> {
         let all = std::mem::take(&mut self.open).into_iter();
-        let all = all.map(|(phone, (copy, from))| RecordSwap { phone, from, to: copy.bytes() });
-        let swaps = Vec::from_iter(all.filter(|swap| swap.from != swap.to));
-        let swapped = if swaps.is_empty() { Vec::new() } else { self.store.swap_records(&swaps) };
-        swapped.into_iter().try_for_each(|swapped| Ok(swapped.map(drop)?))
+        let all = all.map(|(phone, (copy, from))| (phone, from, copy.bytes()));
+        let changed = all.filter(|(_, from, to)| from != to).map(|(phone, _, to)| (phone, to));
+        Ok(self.store.set_records(&Vec::from_iter(changed))?)
     }
 }
 
@@ -47,16 +46,15 @@ impl Mailboxes {
         last: Option<PeerKey>,
         count: usize,
     ) -> Result<Vec<(PeerKey, Vec<u8>)>> {
-        let phones = self.depot.recorded_phones(0, last, count)?;
-        let records = self.depot.records(&phones);
-        phones.into_iter().zip(records).map(|(phone, it)| Ok((phone, it?.0))).collect()
+        let phones = self.depot.phones(last, count)?.into_iter();
+        phones.map(|phone| Ok((phone, self.depot.record(phone)?))).collect()
     }
 
     /// Joins such records, or those of a lone relay or a service on PostgreSQL, with what this relay of a cell has. They are
     /// durable on return, and it then passes them on to its twins.
     pub fn take_push_records(&self, records: &[(PeerKey, Vec<u8>)]) -> Result<()> {
         let mut plan = self.waking.get().map(|waking| lock(&waking.plan));
-        let mut shelf = Shelf::new(&*self.depot);
+        let mut shelf = Shelf::new(&self.depot);
         for (phone, bytes) in records {
             let own = shelf.copy(*phone)?;
             *own = own.join(&Copy::read(bytes));

@@ -300,14 +300,10 @@ fn a_record_that_is_put_into_any_relay_reaches_its_own_cell_and_leaves_the_other
     let mut old = Cells::new();
     old.register(0, 1);
     let backup = old.node(2).mailboxes().push_records(None, 9).unwrap();
-    let lone = service(1);
-    lone.relays[0].waking.get().unwrap().note([Note {
-        phone: old.phone,
-        at_ms: 0,
-        event: registers(1),
-    }]);
+    let lone = lone();
+    lone.waking().note([Note { phone: old.phone, at_ms: 0, event: registers(1) }]);
     lone.pushes(0..1);
-    let lone = Vec::from_iter(lock(&lone.store).rows.clone());
+    let lone = lone.relay.push_records(None, 9).unwrap();
     for (relay, records) in [(1, &backup), (4, &backup), (1, &lone)] {
         let mut cells = Cells::new();
         cells.node(relay).mailboxes().take_push_records(records).unwrap();

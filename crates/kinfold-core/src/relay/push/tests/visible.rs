@@ -7,9 +7,9 @@ const WINDOW_S: u64 = 8 * HOUR_S;
 
 /// When a relay shows which question, if it is asked one in each of these journals, 100 s apart.
 fn shown(journals: &[u64], rank: impl Fn(u64) -> MailboxRank) -> Vec<(u64, Question)> {
-    let (relay, mut all) = (service(1), Vec::new());
+    let (relay, mut all) = (lone(), Vec::new());
     for (second, &journal) in (0..).step_by(100).zip(journals) {
-        relay.note(0, 0, second, asked(journal, second, journal, rank(journal)));
+        relay.note(0, second, asked(journal, second, journal, rank(journal)));
         all.extend(relay.pushes(second..second + 100));
     }
     all.extend(relay.pushes(100 * journals.len() as u64..7 * DAY_S));
@@ -35,19 +35,19 @@ fn separate_relays_together_keep_the_bounds_and_each_shows_every_journal() {
 
 #[test]
 fn a_phone_that_has_woken_is_not_shown_a_question_again() {
-    let relay = service(1);
-    relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+    let relay = lone();
+    relay.note(0, 0, asked(1, 1, 1, MailboxRank::Later));
     assert_eq!(relay.pushes(0..HOUR_S), []);
-    relay.note(0, 0, HOUR_S, heard(HOUR_S));
+    relay.note(0, HOUR_S, heard(HOUR_S));
     assert_eq!(relay.pushes(HOUR_S..7 * DAY_S), []);
 }
 
 #[test]
 fn the_second_mailbox_shows_a_question_at_once_unless_the_first_has_the_token_too() {
     for (is_shared, hours) in [(false, vec![0, 8]), (true, vec![8])] {
-        let relay = service(1);
-        relay.note(0, 0, 0, registers(Serial(1).marked(is_shared).0));
-        relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+        let relay = lone();
+        relay.note(0, 0, registers(Serial(1).marked(is_shared).0));
+        relay.note(0, 0, asked(1, 1, 1, MailboxRank::Later));
         let times = relay.times(0..DAY_S, PushReason::Question);
         assert_eq!(Vec::from_iter(times.iter().map(|at| at / HOUR_S)), hours);
     }
@@ -59,9 +59,9 @@ fn a_mailbox_shows_a_question_at_once_whichever_further_relays_its_list_names() 
     for (count, journal) in (2..=4).flat_map(|count| (0..40).map(move |it| (count, phone(it).0))) {
         let shows = |own: &&crate::Contact| {
             let (relay, rank) =
-                (service(1), MailboxRank::of(own.key, JournalId(journal), &relays[..count]));
-            relay.note(0, 0, 0, registers(Serial(1).marked(true).0));
-            relay.note(0, 0, 0, asked(1, 1, 1, rank));
+                (lone(), MailboxRank::of(own.key, JournalId(journal), &relays[..count]));
+            relay.note(0, 0, registers(Serial(1).marked(true).0));
+            relay.note(0, 0, asked(1, 1, 1, rank));
             !relay.pushes(0..10).is_empty()
         };
         let showing = relays[..2].iter().filter(shows).count();
@@ -71,20 +71,20 @@ fn a_mailbox_shows_a_question_at_once_whichever_further_relays_its_list_names() 
 
 #[test]
 fn nothing_is_left_to_a_relay_that_is_new_since_the_phone_last_woke() {
-    let relay = service(1);
-    relay.note(0, 0, 0, registers(Serial(1).marked(true).0));
+    let relay = lone();
+    relay.note(0, 0, registers(Serial(1).marked(true).0));
     relay.pushes(0..10);
-    lock(&relay.store).list = u32::MAX;
-    relay.note(0, 0, 10, asked(1, 1, 1, MailboxRank::Later));
+    relay.list.store(u32::MAX, SeqCst);
+    relay.note(0, 10, asked(1, 1, 1, MailboxRank::Later));
     assert_eq!(relay.times(10..HOUR_S, PushReason::Question), [15]);
 }
 
 #[test]
 fn a_reminder_replaces_no_question_that_its_provider_may_still_keep() {
-    let relay = service(1);
-    relay.note(0, 0, 0, wanted(RECEIPT));
+    let relay = lone();
+    relay.note(0, 0, wanted(RECEIPT));
     relay.pushes(0..DAY_S);
-    relay.note(0, 0, DAY_S, asked(1, 1, 1, MailboxRank::Only));
+    relay.note(0, DAY_S, asked(1, 1, 1, MailboxRank::Only));
     let times = relay.times(DAY_S..20 * DAY_S, Reminder);
     assert_eq!(Vec::from_iter(times.iter().map(|at| at / DAY_S)), [8, 15]);
 }
@@ -94,12 +94,12 @@ fn safari_gets_only_visible_pushes() {
     for (host, gets_silent) in
         [("web.PUSH.apple.com:443", false), ("push.test/.push.apple.com", true)]
     {
-        let (relay, endpoint) = (service(1), format!("https://{host}/a"));
+        let (relay, endpoint) = (lone(), format!("https://{host}/a"));
         let token =
             PushToken::WebPush { endpoint, p256dh: format!("B{:A<86}", ""), auth: "A".repeat(22) };
         let registration = Registration { serial: Serial(1), token: Some(token) };
-        relay.note(0, 0, 0, Event::Register(registration.into(), Weak::new()));
-        relay.note(0, 0, 0, wanted(RECEIPT));
+        relay.note(0, 0, Event::Register(registration.into(), Weak::new()));
+        relay.note(0, 0, wanted(RECEIPT));
         let reasons = Vec::from_iter(relay.pushes(0..4 * DAY_S).iter().map(|it| it.1.reason));
         assert_eq!((reasons.contains(&Receipt), reasons.last()), (gets_silent, Some(&Reminder)));
     }
@@ -107,9 +107,9 @@ fn safari_gets_only_visible_pushes() {
 
 #[test]
 fn new_questions_do_not_put_off_the_second_mailbox() {
-    let (relay, mut times) = (service(1), Vec::new());
+    let (relay, mut times) = (lone(), Vec::new());
     for second in (0..DAY_S).step_by(HOUR_S as usize) {
-        relay.note(0, 0, second, asked(1, second, 1, MailboxRank::Later));
+        relay.note(0, second, asked(1, second, 1, MailboxRank::Later));
         times.extend(relay.times(second..second + HOUR_S, PushReason::Question));
     }
     assert_eq!(times.first().map(|at| at / HOUR_S), Some(8));
@@ -122,14 +122,14 @@ fn questions_past_the_bounds_wait() {
 
 #[test]
 fn one_phone_hides_no_question_of_another() {
-    let (relay, thief, friend) = (service(1), 1, 2);
+    let (relay, thief, friend) = (lone(), 1, 2);
     for journal in 0..200 {
-        relay.note(0, 0, journal * 10, asked(journal, 1, thief, MailboxRank::Only));
+        relay.note(0, journal * 10, asked(journal, 1, thief, MailboxRank::Only));
         relay.pushes(journal * 10..journal * 10 + 10);
     }
     // He passes the friend's question on first, and then asks another in the same journal.
     for (id, asker) in [(2, thief), (2, friend), (3, thief)] {
-        relay.note(0, 0, HOUR_S, asked(50, id, asker, MailboxRank::Only));
+        relay.note(0, HOUR_S, asked(50, id, asker, MailboxRank::Only));
     }
     assert_eq!(relay.times(HOUR_S..2 * HOUR_S, PushReason::Question), [HOUR_S + 5]);
 }
@@ -138,8 +138,8 @@ fn one_phone_hides_no_question_of_another() {
 fn separate_relays_take_turns_at_the_weekly_reminder() {
     let keys = [0, 1].map(|it| PeerKey([it; 32]));
     let each = keys.map(|own| {
-        let relay = Service { turns: Turns::among(own, &keys), ..service(1) };
-        relay.note(0, 0, 0, wanted(RECEIPT));
+        let relay = Lone { turns: Turns::among(own, &keys), ..lone() };
+        relay.note(0, 0, wanted(RECEIPT));
         relay.times(0..30 * DAY_S, Reminder)
     });
     let mut times = each.concat();
@@ -151,8 +151,8 @@ fn separate_relays_take_turns_at_the_weekly_reminder() {
 #[test]
 fn tries_of_unknown_fate_do_not_hold_their_own_question_back() {
     for (outage_s, tries_max) in [(600, 4), (WINDOW_S, 14)] {
-        let mut relay = Service { fate: PushFate::Unknown, ..service(1) };
-        relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Only));
+        let mut relay = Lone { fate: PushFate::Unknown, ..lone() };
+        relay.note(0, 0, asked(1, 1, 1, MailboxRank::Only));
         assert!(relay.pushes(0..outage_s).len() <= tries_max);
         relay.fate = PushFate::Delivered;
         let times = relay.times(outage_s..DAY_S, PushReason::Question);
@@ -163,8 +163,8 @@ fn tries_of_unknown_fate_do_not_hold_their_own_question_back() {
 #[test]
 #[should_panic(expected = "it was sent again")]
 fn known_issue_a_provider_that_delivers_and_answers_502_gets_a_question_once() {
-    let relay = Service { fate: PushFate::Unknown, ..service(1) };
-    relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Only));
+    let relay = Lone { fate: PushFate::Unknown, ..lone() };
+    relay.note(0, 0, asked(1, 1, 1, MailboxRank::Only));
     assert_eq!(relay.times(0..10, PushReason::Question).len(), 1);
     assert_eq!(relay.times(10..WINDOW_S, PushReason::Question), [0; 0], "it was sent again");
 }
@@ -172,9 +172,9 @@ fn known_issue_a_provider_that_delivers_and_answers_502_gets_a_question_once() {
 #[test]
 #[should_panic(expected = "no mailbox has shown it")]
 fn known_issue_a_question_is_shown_at_once_though_the_first_mailbox_is_wiped_or_down() {
-    let second = service(1);
-    second.note(0, 0, 0, registers(Serial(1).marked(true).0));
-    second.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+    let second = lone();
+    second.note(0, 0, registers(Serial(1).marked(true).0));
+    second.note(0, 0, asked(1, 1, 1, MailboxRank::Later));
     let times = second.times(0..DAY_S, PushReason::Question);
     assert!(times[0] < HOUR_S, "no mailbox has shown it");
 }

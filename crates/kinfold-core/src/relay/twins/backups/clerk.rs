@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::reading::Reading;
 use super::{Entry, Source};
 use crate::limits::BACKUP_MAILBOXES_MAX;
-use crate::relay::checkout::{Outcome, Stake};
+use crate::relay::stake::{Outcome, Stake};
 use crate::relay::twins::{Passed, Twins};
 use crate::relay::{Inbox, Mailboxes};
 use crate::{Error, JournalId, PeerKey, Result, Time};

@@ -97,7 +97,7 @@ impl Mailboxes {
             }
             let mut room = BACKUP_MAILBOXES_MAX;
             up_to = *span.end();
-            let listed = twins.depot.disk().list(span, &mut |it| {
+            let listed = twins.depot.list(span, &mut |it| {
                 ids.extend((room > 0).then_some(it.id));
                 up_to = if room == 1 { it.id } else { up_to };
                 room = room.saturating_sub(1);

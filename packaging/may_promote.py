@@ -1,1 +1,0 @@
-../crates/kinfold-fleet/src/sites/may_promote.py
