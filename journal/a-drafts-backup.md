@@ -40,3 +40,18 @@ The same phone gives the same seat and code for a later invitation, so the devic
 Knowing the phone's key would also work across commits, but a stolen phone takes a new seat once its old one is revoked, and would then get in with no call.
 A thief who has a waiting guardian's phone and a new invitation can still renew. That gives him one seat.
 
+## Time and memory
+
+`PROFILE=dev bindings/run python backup_timing`: a development build, on 32 cores under a load of about 65, so times vary by a factor of two. No release build was timed.
+Each figure is a whole process: the median of three runs in seconds, the worst in brackets, and the peak memory in MB.
+
+| Draft | Backup, program | Backup, Python | Restore, program | Restore, Python |
+| --- | --- | --- | --- | --- |
+| Empty | 0.05 (0.06), 29 | 0.56 (1.39), 59 | 0.06 (0.08), 29 | 0.69 (0.93), 59 |
+| 500 values of 100 KB | 0.39 (0.43), 34 | 1.30 (1.92), 61 | 1.27 (1.46), 40 | 1.80 (2.18), 63 |
+| 50,000 of 1 KB | 1.05 (2.10), 37 | 1.39 (1.53), 63 | 2.51 (3.33), 40 | 3.09 (3.65), 67 |
+| One of 50 MB | 0.30 (0.33), 34 | 0.57 (0.62), 60 | 0.71 (0.78), 37 | 0.77 (0.89), 63 |
+| One of 120 MB | 0.51 (0.66), 34 | 0.86 (0.88), 61 | 1.63 (1.72), 37 | 1.11 (1.40), 63 |
+
+At first the program took each 128 KiB to the node's thread, and so through a flush. Gathering 2 MiB cut its restore of the 50 MB value from 3.01 s to 0.71 s, and changed nothing for Python.
+The first benchmark showed 54 MB for every run of the program. That was its own Python parent, whose peak a child inherits.

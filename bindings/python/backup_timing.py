@@ -1,9 +1,10 @@
 """Times `backup` and `restore` through Python and the program, and shows their peak memory.
 
 Run it with `bindings/run python backup_timing`. Each figure is a whole process, with real fsyncs.
+A child's peak includes its parent's memory, so this file loads no library.
 """
 
-import asyncio
+import json
 import os
 import statistics
 import subprocess
@@ -12,35 +13,12 @@ import tempfile
 import time
 from pathlib import Path
 
-import kinfold
-from kinfold import Item, Key, Phone
-
 CASES = [(0, 0), (500, 100_000), (50_000, 1000), (1, 50_000_000), (1, 120_000_000)]
 """How many values a draft has, and the size of each."""
 RUNS = 3
 PROFILE = os.environ.get("PROFILE", "release").replace("dev", "debug")
-PROGRAM = Path(__file__).parents[2] / PROFILE / "kinfold"
-
-
-async def open_phone(home: str) -> Phone:
-    return await kinfold.open_phone(kinfold.PhoneOptions(home=home, name="Ada", relays=[]))
-
-
-async def fill(home: str, count: int, size: int) -> None:
-    phone = await open_phone(home)
-    await phone.create_identity()
-    for first in range(0, count, 100):
-        names = [f"{index:06}" for index in range(first, min(first + 100, count))]
-        await phone.put_many([Item(key=Key(name=it), value=os.urandom(size)) for it in names])
-    await phone.shutdown()
-
-
-async def carry_out(home: str, verb: str, file: str, key: str) -> None:
-    if verb == "fill":
-        return await fill(home, int(file), int(key))
-    phone = await open_phone(home)
-    await (phone.backup if verb == "backup" else phone.restore)(key, file)
-    await phone.shutdown()
+PROGRAM = str(Path(__file__).parents[2] / PROFILE / "kinfold")
+WORKER = str(Path(__file__).with_name("backup_worker.py"))
 
 
 def measure(*command: object) -> tuple[float, float]:
@@ -53,10 +31,12 @@ def measure(*command: object) -> tuple[float, float]:
 
 
 def time_case(folder: Path, count: int, size: int) -> None:
-    ways = {"Python": [sys.executable, __file__], "program": [str(PROGRAM), "--quiet", "--home"]}
-    key, old, file = kinfold.new_backup_key(), folder / "old", folder / "backup"
+    ways = {"Python": [sys.executable, WORKER], "program": [PROGRAM, "--quiet", "--home"]}
+    old, file = folder / "old", folder / "backup"
     measure(*ways["program"], old, "init", "Ada")
     measure(*ways["Python"], old, "fill", count, size)
+    first = subprocess.check_output([*ways["program"], old, "--json", "backup", file])
+    key = json.loads(first)["key"]
     figures: dict[str, list[tuple[float, float]]] = {}
     for _ in range(RUNS):
         for name, way in ways.items():
@@ -74,9 +54,6 @@ def time_case(folder: Path, count: int, size: int) -> None:
 
 
 if __name__ == "__main__":
-    if sys.argv[1:]:
-        asyncio.run(carry_out(*sys.argv[1:]))
-    else:
-        for case in CASES:
-            with tempfile.TemporaryDirectory() as temporary:
-                time_case(Path(temporary), *case)
+    for case in CASES:
+        with tempfile.TemporaryDirectory() as temporary:
+            time_case(Path(temporary), *case)

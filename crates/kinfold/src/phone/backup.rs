@@ -14,14 +14,18 @@ use crate::driver::Driver;
 use crate::files::{cannot, entropy, follow_links, read_error};
 use crate::{Error, Result};
 
-/// How much of a file goes to the node's thread at a time.
-const PIECE_BYTES: usize = 512 << 10;
+/// How much of a file goes to the node's thread at a time. Each trip costs a flush.
+const PIECE_BYTES: usize = 2 << 20;
 
 /// A backup that is being read out of a phone.
 pub struct BackingUp(Steps<Backup>);
 
 /// A backup that is being written into a phone. Dropping it restores nothing.
-pub struct Restoring(Steps<Restore>);
+pub struct Restoring {
+    steps: Steps<Restore>,
+    /// Less than a piece, for the next trip.
+    gathered: Vec<u8>,
+}
 
 /// Work that takes several trips to the node's thread.
 struct Steps<T> {
@@ -99,7 +103,7 @@ impl Phone {
     pub async fn begin_restore(&self, key: &BackupKey) -> Result<Restoring> {
         let key = key.clone();
         let state = Some(self.call(move |node| node.begin_restore(&key)).await?);
-        Ok(Restoring(Steps { phone: self.clone(), state }))
+        Ok(Restoring { steps: Steps { phone: self.clone(), state }, gathered: Vec::new() })
     }
 }
 
@@ -116,19 +120,29 @@ impl BackingUp {
 }
 
 impl Restoring {
-    /// Takes the file's next bytes, cut anywhere.
+    /// Takes the file's next bytes, cut anywhere. A later call may give the error that they cause.
     pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        for piece in bytes.chunks(PIECE_BYTES).map(<[u8]>::to_vec) {
-            self.0.step(move |node, restore| node.restore_piece(restore, &piece)).await?;
+        for part in bytes.chunks(PIECE_BYTES) {
+            self.gathered.extend_from_slice(part);
+            if self.gathered.len() >= PIECE_BYTES {
+                self.hand_over().await?;
+            }
         }
         Ok(())
     }
 
     /// Makes the draft, if the file was whole.
-    pub async fn finish(self) -> Result<BackupSummary> {
-        let (handle, restore) = (self.0.phone.handle, self.0.state.ok_or_else(interrupted)?);
+    pub async fn finish(mut self) -> Result<BackupSummary> {
+        self.hand_over().await?;
+        let (handle, restore) =
+            (self.steps.phone.handle, self.steps.state.ok_or_else(interrupted)?);
         let finish = |driver: &mut Driver| driver.node()?.finish_restore(restore);
         handle.save(handle.await_place(0).await?, finish).await
+    }
+
+    async fn hand_over(&mut self) -> Result<()> {
+        let piece = std::mem::take(&mut self.gathered);
+        self.steps.step(move |node, restore| node.restore_piece(restore, &piece)).await
     }
 }
 
