@@ -2,6 +2,8 @@
 //!
 //! The kernel's cache does not count toward that cap, so the files' pages are evicted each second.
 
+pub mod backup;
+
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};

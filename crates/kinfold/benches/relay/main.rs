@@ -8,6 +8,7 @@
 //!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM]]
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
+//!     cargo bench -p kinfold --bench relay -- backup [MAILBOXES [FACTS_IN_EACH]]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -88,10 +89,21 @@ fn main() {
     let folder = tempfile::tempdir().unwrap();
     let number = |word: &String| word.parse().expect("a number");
     let count_or = |usual| arguments.get(1).map_or(usual, number);
-    if arguments.first().is_some_and(|word| word == "cell") {
+    if let [word, verb, home] = &arguments[..]
+        && word == "operator"
+    {
+        return cell::backup::operate(verb, home.as_ref());
+    }
+    if let Some(word) = arguments.first().filter(|word| ["cell", "backup"].contains(&word.as_str()))
+    {
         let home = arguments.get(3).map_or(folder.path().into(), PathBuf::from);
         let bench = Bench { home, cores: Vec::new(), load: Load::new() };
-        return bench.cell(count_or(cell::MAILBOXES), arguments.get(2).map_or(cell::FACTS, number));
+        let run = if word == "cell" { Bench::cell } else { Bench::backup };
+        return run(
+            &bench,
+            count_or(cell::MAILBOXES),
+            arguments.get(2).map_or(cell::FACTS, number),
+        );
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
