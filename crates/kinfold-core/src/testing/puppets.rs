@@ -20,6 +20,8 @@ use crate::{
     Card, Contact, Counters, DialRank, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey,
 };
 
+/// The least wait before a puppet dials again after `Elsewhere`.
+const ELSEWHERE_MS: u32 = 100;
 /// The journals that one guardian holds.
 pub const JOURNALS: usize = 30;
 /// The guardians that they share.
@@ -64,6 +66,8 @@ pub struct Call {
     pub phone: SigningSecret,
     /// What it has sent and received.
     pub counters: Counters,
+    /// Whether it dials again after `Elsewhere`, which a new layout causes. If not, that is an error.
+    pub dials_again: bool,
     session: Session,
     /// The journals that it has yet to fetch, and those of them that were answered `busy`.
     fetches: BTreeMap<JournalId, Fetch>,
@@ -211,6 +215,9 @@ impl Call {
                     self.counters.busy_received += 1;
                     (self.is_turned_away, self.retry_ms) = (true, *retry_ms);
                 }
+                (None, [Message::Elsewhere]) if self.dials_again => {
+                    (self.is_turned_away, self.retry_ms) = (true, ELSEWHERE_MS);
+                }
                 (None, []) => {}
                 (None, _) => return Err(format!("the link was told {messages:?}")),
             }
@@ -307,6 +314,7 @@ impl Call {
             given: 0,
             unsaved: 0,
             is_turned_away: false,
+            dials_again: false,
         }
     }
 

@@ -60,7 +60,9 @@ impl Cell<'_> {
             move || {
                 let mut waits = Vec::new();
                 for turn in (0..JOURNALS).cycle() {
-                    waits.push(load.make(&contact, band.save(|journal| (journal == turn).into())));
+                    let mut call = band.save(|journal| (journal == turn).into());
+                    call.dials_again = verb == "restore";
+                    waits.push(load.make(&contact, call));
                     if is_over.load(Relaxed) {
                         break;
                     }
