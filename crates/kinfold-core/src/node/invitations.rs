@@ -4,7 +4,7 @@ mod admitted;
 
 use self::admitted::{Admitted, row};
 use super::{Env, Node};
-use crate::journal::Journal;
+use crate::journal::{Journal, Shares};
 use crate::proposal::{Change, Motion};
 use crate::roster::{Circle, Seat};
 use crate::rows::Table;
@@ -41,7 +41,8 @@ impl Node {
         if terms.inviter == Inviter::Predecessor {
             terms.offer = self.env.offer();
         }
-        let (needed, quota) = (terms.offer.quota_bytes, self.env.config.limits.journal_bytes_max);
+        let (needed, quota) =
+            (terms.offer.quota_bytes, Shares::of(&self.env.config.limits).quota_bytes);
         if role != Role::Device && quota < needed {
             return Err(Error::Refused(format!(
                 "that identity may grow to {needed} bytes, and this phone's `journal_bytes_max` \

@@ -9,6 +9,7 @@ use super::owner::values::upload::Spool;
 use super::owner::values::write::{Lost, check_length, check_own_key};
 use crate::draft_backup::pages::{Page, Reader};
 use crate::ids::decode;
+use crate::journal::Shares;
 use crate::rows::missing;
 use crate::{BackupKey, BackupSummary, Error, Lane, Result};
 
@@ -79,7 +80,7 @@ impl Node {
         if !restore.spool.iter().all(|spool| self.state.spools.has(spool)) {
             return Err(Error::Refused("this restore was interrupted: start it again".into()));
         }
-        let (used_bytes, quota_bytes) = (0, self.env.config.limits.journal_bytes_max);
+        let (used_bytes, quota_bytes) = (0, Shares::of(&self.env.config.limits).quota_bytes);
         match restore.reader.summary().bytes > quota_bytes {
             true => Err(Error::Full { used_bytes, quota_bytes }),
             false => Ok(()),

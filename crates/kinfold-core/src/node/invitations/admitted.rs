@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::decode;
-use crate::journal::Journal;
+use crate::journal::{Journal, Shares};
 use crate::limits::{HOLDERS_MAX, INVITATION_DAYS, REVOKING_DAYS};
 use crate::node::env::record::{Intent, Moment};
 use crate::node::{DAY_S, Env};
@@ -27,7 +27,7 @@ pub(in crate::node) struct Admitted {
 impl Env {
     /// What this phone offers now, as an inviter or a successor.
     pub(super) fn offer(&self) -> Offer {
-        let quota_bytes = self.config.limits.journal_bytes_max;
+        let quota_bytes = Shares::of(&self.config.limits).quota_bytes;
         Offer { wall_s: self.now.wall_s, steady_s: self.steady_s(), quota_bytes }
     }
 
@@ -231,7 +231,7 @@ impl Env {
                  or that this one has not heard of",
             ),
             Inviter::Predecessor
-                if terms.offer.quota_bytes < self.config.limits.journal_bytes_max =>
+                if terms.offer.quota_bytes < Shares::of(&self.config.limits).quota_bytes =>
             {
                 return Err(Error::Refused(
                     "that phone's `journal_bytes_max` is below this one's, so it could not hold \
