@@ -1,10 +1,10 @@
 #!/bin/bash
 # A journal that two devices have filled between them must still take deletes, so that its space comes back.
-# Default settings. 230 MB are saved; then each device saves a 30 MB video before it hears of the other's.
+# Default settings. 214 MiB are saved; then each device saves a video of 32 MiB before it hears of the other's.
 source "$(dirname "$(realpath "$0")")/space.bash"
 G="g1 g2 g3 g4 g5"; phone ann tablet $G; found ann $G; add_device ann tablet; rounds 3 ann tablet $G; deal ann $G; wake tablet
 G="g1 g2 g3"                                                     # a quorum is enough, and saves disk
-head -c 115M /dev/urandom > album; head -c 24M /dev/urandom > video
+head -c 107M /dev/urandom > album; head -c 32M /dev/urandom > video
 k ann put album1 --file album >/dev/null && k ann put album2 --file album >/dev/null || exit 2
 rounds 2 ann $G tablet
 k ann put video1 --file video >/dev/null || exit 2
