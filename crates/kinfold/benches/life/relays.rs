@@ -1,4 +1,4 @@
-//! A lone relay or the three twins of a cell, each a process of the `kinfold` program.
+//! A lone relay or the three twins of a cell, each a process of the `kinfold` program on one core.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use kinfold::Contact;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
 const SITES: [&str; 3] = ["a", "b", "c"];
@@ -75,7 +76,8 @@ impl Places {
             let log = File::create(home.join("log")).unwrap();
             let mut command = Command::new(program);
             command.args(["relay", "--until-stdin-ends", "--config"]).arg(home.join("life.toml"));
-            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap()
+            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+            on_one_core(index, || command.spawn().unwrap())
         };
         let (relays, began) = (Relays((0..self.0.len()).map(start).collect()), Instant::now());
         while !self.0.iter().all(|host| is_healthy(*host).unwrap_or(false)) {
@@ -101,6 +103,18 @@ impl Drop for Relays {
 
 fn home(folder: &Path, index: usize) -> PathBuf {
     folder.join(format!("relay-{index}"))
+}
+
+/// Keeps the process that `start` starts on the core at `index`, counted from the last that this one may use.
+fn on_one_core(index: usize, start: impl FnOnce() -> Child) -> Child {
+    let (allowed, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set(
+        (0..CpuSet::MAX_CPU).rev().filter(|it| allowed.is_set(*it)).cycle().nth(index).unwrap(),
+    );
+    sched_setaffinity(None, &one).unwrap();
+    let child = start();
+    sched_setaffinity(None, &allowed).unwrap();
+    child
 }
 
 fn output(command: &mut Command) -> String {

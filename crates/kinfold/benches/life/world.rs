@@ -51,7 +51,7 @@ impl World {
     pub async fn age(folder: &Path, program: &Path, days: u32, is_cell: bool) {
         fs::create_dir_all(folder).unwrap();
         let state = match folder.read_dir().unwrap().next() {
-            Some(_) => State::take(folder),
+            Some(_) => State::read(folder),
             None => {
                 let places = Places::make(folder, program, is_cell);
                 State { places, rounds: 0, saved: vec![[0; DEVICES]; PEOPLE] }
@@ -73,7 +73,7 @@ impl World {
     }
 
     pub async fn play(folder: &Path, program: &Path) {
-        let mut world = Self::start(folder, program, State::take(folder), WARDS + 2);
+        let mut world = Self::start(folder, program, State::read(folder), WARDS + 2);
         let (age_days, since) = (world.age_days(), world.state.saved.clone());
         world.live(WAKES, Round::Usual).await;
 
@@ -100,6 +100,7 @@ impl World {
     fn start(folder: &Path, program: &Path, state: State, cached: usize) -> Self {
         let contacts = state.places.contacts(folder, program);
         let relays = state.places.start(folder, program, cached);
+        fs::remove_file(folder.join(STATE_FILE)).ok();
         let phones = Phones { folder: folder.into(), contacts, slept_s: 0 };
         // Guardians that are online together would find their mailboxes loaded.
         let at_once = (WARDS.div_ceil(2), 1);
@@ -151,10 +152,9 @@ impl World {
 }
 
 impl State {
-    fn take(folder: &Path) -> Self {
+    fn read(folder: &Path) -> Self {
         let path = folder.join(STATE_FILE);
         let state = fs::read(&path).expect("the folder has no world whose last run ended well");
-        fs::remove_file(path).unwrap();
         serde_json::from_slice(&state).unwrap()
     }
 }
