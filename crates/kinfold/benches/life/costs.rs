@@ -6,7 +6,7 @@ use std::time::Duration;
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
-use crate::people::{DEVICES, GUARDIANS, WAKES, WARDS};
+use crate::people::{DEVICES, GUARDIANS, WAKES};
 
 /// The first four are of all relays together.
 const METERS: [&str; 6] = ["relay ms", "written KB", "reads", "read KB", "phone ms", "flash KB"];
@@ -38,10 +38,10 @@ impl Costs {
         (*wakes, *sums) = (*wakes + count, from_fn(|at| sums[at] + after[at] - before[at]));
     }
 
-    pub fn print(&self, age_days: u32) {
+    pub fn print(&self, age_days: u32, wards: usize) {
         let [device, guardian, returning] =
             self.sums.map(|(wakes, sums)| sums.map(|sum| sum / wakes as f64));
-        let guardians = GUARDIANS as f64 / WARDS as f64;
+        let guardians = GUARDIANS as f64 / wards as f64;
         let day = from_fn(|at| {
             f64::from(WAKES) * (DEVICES as f64 * device[at] + guardians * guardian[at])
         });

@@ -1,6 +1,6 @@
 //! What an ordinary day and a storm cost relays whose mailboxes have grown old.
 //!
-//!     cargo bench -p kinfold --bench life -- age FOLDER PROGRAM DAYS [cell]
+//!     cargo bench -p kinfold --bench life -- age FOLDER PROGRAM DAYS [WARDS] [cell]
 //!     cargo bench -p kinfold --bench life -- play FOLDER PROGRAM
 //!     cargo bench -p kinfold --bench life [-- cell]
 //!
@@ -28,6 +28,8 @@ use std::path::{Path, PathBuf};
 use self::size::size;
 use self::world::World;
 
+/// Of each guardian. A world has twice as many people.
+const USUAL_WARDS: usize = size(30, 2);
 const USUAL_AGE_DAYS: u32 = size(57, 1);
 
 fn main() {
@@ -37,14 +39,17 @@ fn main() {
     let own_program = std::env::current_exe().unwrap().parent().unwrap().with_file_name("kinfold");
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         match words[..] {
-            ["age", folder, program, days] => {
+            ["age", folder, program, days, ref wards @ ..] => {
+                let wards =
+                    wards.first().map_or(USUAL_WARDS, |it| it.parse().expect("a number of wards"));
                 let days = days.parse().expect("a number of days");
-                World::age(&path(folder), &path(program), days, is_cell).await;
+                World::age(&path(folder), &path(program), days, (wards, is_cell)).await;
             }
             ["play", folder, program] => World::play(&path(folder), &path(program)).await,
             [] if own_program.exists() => {
                 let folder = tempfile::tempdir().unwrap();
-                World::age(folder.path(), &own_program, USUAL_AGE_DAYS, is_cell).await;
+                World::age(folder.path(), &own_program, USUAL_AGE_DAYS, (USUAL_WARDS, is_cell))
+                    .await;
                 World::play(folder.path(), &own_program).await;
             }
             [] => panic!("build {} first", own_program.display()),

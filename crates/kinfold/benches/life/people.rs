@@ -12,11 +12,7 @@ use kinfold::{
     Contact, Holders, Key, Operation, OperationState, Phone, PhoneOptions, Role, SaveState, Scope,
 };
 
-use crate::size::size;
-
 pub const BANDS: usize = 2;
-pub const WARDS: usize = size(30, 2);
-pub const PEOPLE: usize = BANDS * WARDS;
 pub const DEVICES: usize = 3;
 pub const GUARDIANS: usize = 5;
 /// Of each phone in a day.
@@ -57,9 +53,9 @@ impl Wake {
 }
 
 impl Phones {
-    pub async fn found_band(self, band: usize) {
+    pub async fn found_band(self, band: usize, wards: usize) {
         let guardians = join_all((0..GUARDIANS).map(|seat| self.guardian(band, seat))).await;
-        for person in band * WARDS..(band + 1) * WARDS {
+        for person in band * wards..(band + 1) * wards {
             let devices = join_all((0..DEVICES).map(|device| self.device(person, device))).await;
             let (owner, others) = devices.split_first().unwrap();
             owner.create_identity().await.unwrap();

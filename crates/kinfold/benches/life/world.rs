@@ -10,7 +10,7 @@ use kinfold::crypto::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::costs::{Costs, Kind};
-use crate::people::{BANDS, DEVICES, GUARDIANS, PEOPLE, Phones, WAKES, WARDS, Wake};
+use crate::people::{BANDS, DEVICES, GUARDIANS, Phones, WAKES, Wake};
 use crate::relays::{Places, Relays};
 use crate::size::size;
 
@@ -48,19 +48,20 @@ enum Round {
 }
 
 impl World {
-    pub async fn age(folder: &Path, program: &Path, days: u32, is_cell: bool) {
+    pub async fn age(folder: &Path, program: &Path, days: u32, (wards, is_cell): (usize, bool)) {
         fs::create_dir_all(folder).unwrap();
         let state = match folder.read_dir().unwrap().next() {
             Some(_) => State::read(folder),
             None => {
                 let places = Places::make(folder, program, is_cell);
-                State { places, rounds: 0, saved: vec![[0; DEVICES]; PEOPLE] }
+                State { places, rounds: 0, saved: vec![[0; DEVICES]; BANDS * wards] }
             }
         };
-        let (mut world, began) = (Self::start(folder, program, state, PEOPLE), Instant::now());
-        world.at_once = (PEOPLE, PEOPLE);
+        let people = state.saved.len();
+        let (mut world, began) = (Self::start(folder, program, state, people), Instant::now());
+        world.at_once = (people, people);
         if world.state.rounds == 0 {
-            all((0..BANDS).map(|band| world.phones.clone().found_band(band)), BANDS).await;
+            all((0..BANDS).map(|band| world.phones.clone().found_band(band, wards)), BANDS).await;
             world.live(QUIET_ROUNDS, Round::WithoutSaves).await;
         }
         while world.age_days() < days {
@@ -73,7 +74,9 @@ impl World {
     }
 
     pub async fn play(folder: &Path, program: &Path) {
-        let mut world = Self::start(folder, program, State::read(folder), WARDS + 2);
+        let state = State::read(folder);
+        let wards = state.wards();
+        let mut world = Self::start(folder, program, state, wards + 2);
         let (age_days, since) = (world.age_days(), world.state.saved.clone());
         world.live(WAKES, Round::Usual).await;
 
@@ -92,9 +95,9 @@ impl World {
         let check = |(person, device): (usize, usize)| {
             world.phones.clone().check(person, device, world.state.saved[person], since[person])
         };
-        all((0..PEOPLE).cartesian_product(0..DEVICES).map(check), world.at_once.0).await;
+        all((0..since.len()).cartesian_product(0..DEVICES).map(check), world.at_once.0).await;
         world.stop();
-        costs.print(age_days);
+        costs.print(age_days, wards);
     }
 
     fn start(folder: &Path, program: &Path, state: State, cached: usize) -> Self {
@@ -103,7 +106,7 @@ impl World {
         fs::remove_file(folder.join(STATE_FILE)).ok();
         let phones = Phones { folder: folder.into(), contacts, slept_s: 0 };
         // Guardians that are online together would find their mailboxes loaded.
-        let at_once = (WARDS.div_ceil(2), 1);
+        let at_once = (state.wards().div_ceil(2), 1);
         Self { state, phones, at_once, costs: Costs::new(relays.process_ids()), relays }
     }
 
@@ -136,7 +139,7 @@ impl World {
                     saved[device] = saved[device].max(wake.saves.end);
                     self.phones.clone().wake_device(wake)
                 });
-                self.costs.charge(Kind::Device, PEOPLE, all(wakes, self.at_once.0)).await;
+                self.costs.charge(Kind::Device, wakes.len(), all(wakes, self.at_once.0)).await;
                 if round != Round::WithoutGuardians {
                     self.wake_guardians((device..GUARDIANS).step_by(DEVICES), Kind::Guardian).await;
                 }
@@ -152,6 +155,10 @@ impl World {
 }
 
 impl State {
+    fn wards(&self) -> usize {
+        self.saved.len() / BANDS
+    }
+
     fn read(folder: &Path) -> Self {
         let path = folder.join(STATE_FILE);
         let state = fs::read(&path).expect("the folder has no world whose last run ended well");
