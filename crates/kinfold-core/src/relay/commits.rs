@@ -10,10 +10,10 @@ use crate::{DiskError, Error, JournalId, Result, Time};
 
 /// A disk that takes longer over a sync counts as hung. Phones are then better off without this relay.
 const HUNG_SYNC_MS: u64 = 10_000;
-/// A round costs all three twins about the same whatever it holds. So after a burst of this many, a relay lets work
-/// gather for this long between two.
+/// A commit costs about the same whatever it holds. So after a burst of this many, a relay lets work gather for this
+/// long between two.
 const BURST_COMMITS: u64 = 8;
-const PACE_MS: u64 = 10;
+const PACE_MS: u64 = 15;
 const PAUSE_MS_MAX: u64 = 50;
 
 #[derive(Default)]
@@ -38,6 +38,8 @@ struct Queue {
     began_ms: Option<u64>,
     /// When all commits so far would have begun, at the pace that is allowed.
     paced_ms: u64,
+    /// The mailbox that the last commit had to itself. While that stays so, a lone relay would gather nothing by waiting.
+    only: Option<JournalId>,
 }
 
 /// The mailboxes of one commit. They stay in the cache until it ends, loaded or not, so that a link that comes meanwhile
@@ -85,8 +87,7 @@ impl Mailboxes {
     /// How long to wait before the next [`commit`](Self::commit).
     pub fn commit_pause_ms(&self, now: Time) -> u64 {
         let ahead_ms = lock(&self.commits.queue).paced_ms.saturating_sub(now.monotonic_ms);
-        let pause_ms = ahead_ms.saturating_sub(BURST_COMMITS * PACE_MS).min(PAUSE_MS_MAX);
-        if self.is_alone() { 0 } else { pause_ms }
+        ahead_ms.saturating_sub(BURST_COMMITS * PACE_MS).min(PAUSE_MS_MAX)
     }
 
     /// Makes the commit that was due, and waits for that. Returns whether to call it again.
@@ -172,7 +173,11 @@ impl Mailboxes {
     pub(super) fn end_commit(&self, joined: Joined) {
         self.note_round_synced();
         let mut queue = lock(&self.commits.queue);
-        (queue.began_ms, queue.paced_ms) = (None, queue.paced_ms + PACE_MS);
+        let only = joined.keys().next().copied().filter(|_| joined.len() == 1 && self.is_alone());
+        if only.is_none() || only != queue.only {
+            queue.paced_ms += PACE_MS;
+        }
+        (queue.began_ms, queue.only) = (None, only);
         drop(queue);
         for (id, (shared, stake)) in joined {
             stake.settle(Outcome::Kept);

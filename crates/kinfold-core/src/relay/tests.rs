@@ -1,6 +1,7 @@
 //! Visits against a disk that fails, and a relay that is killed.
 
 mod backlogs;
+mod pace;
 mod slow_readers;
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
