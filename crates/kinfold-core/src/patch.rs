@@ -3,6 +3,8 @@
 //! A patch is a list of steps. Each has bytes to add, and then the length of a stretch to copy from
 //! the earlier value and how far that lies from where the last stretch would have gone on.
 
+use std::ops::Range;
+
 /// A shorter stretch saves nothing.
 const STRETCH_BYTES_MIN: usize = 5;
 /// After this many new bytes in a row, the rest is taken to be new too, as ciphertext is.
@@ -28,24 +30,37 @@ pub fn make_into(patch: &mut Vec<u8>, old: &[u8], new: &[u8]) -> bool {
     let (mut done, mut shift) = (0, 0);
     while done < new.len() {
         let shifts = [shift, shift - 1, shift + 1, shift - 2, last_shift];
-        let stretch_at = |at: usize| {
-            let start: &[u8; STRETCH_BYTES_MIN] = new[at..].first_chunk()?;
-            shifts.into_iter().find_map(|shift| {
-                let old = old.get(at.checked_add_signed(shift)?..)?;
-                (old.first_chunk() == Some(start))
-                    .then(|| (at, common_bytes(old, &new[at..]), shift))
-            })
-        };
-        let (at, bytes, next) = (done..new.len())
-            .take(SEARCH_BYTES_MAX)
-            .find_map(stretch_at)
-            .unwrap_or((new.len(), 0, shift));
+        let (mut at, mut found) = (new.len().min(done + SEARCH_BYTES_MAX), None);
+        for shift in shifts {
+            if let Some(start) = first_stretch(old, new, done..at, shift) {
+                (at, found) = (start, Some(shift));
+            }
+        }
+        let (at, bytes, next) = found.map_or((new.len(), 0, shift), |next| {
+            (at, common_bytes(&old[at.wrapping_add_signed(next)..], &new[at..]), next)
+        });
         put_bytes(patch, &new[done..at]);
         put_number(patch, bytes);
         put_number(patch, (next - shift).unsigned_abs() * 2 + usize::from(next < shift));
         (done, shift) = (at + bytes, next);
     }
     patch.len() < new.len()
+}
+
+/// The first of `starts` from which `new` has a stretch that lies `shift` further on in `old`.
+fn first_stretch(old: &[u8], new: &[u8], starts: Range<usize>, shift: isize) -> Option<usize> {
+    let mut at = starts.start.max(shift.min(0).unsigned_abs());
+    while at < starts.end {
+        let old: &[u8; STRETCH_BYTES_MIN] =
+            old.get(at.wrapping_add_signed(shift)..)?.first_chunk()?;
+        let new: &[u8; STRETCH_BYTES_MIN] = new[at..].first_chunk()?;
+        // No stretch includes a byte that differs, so the last one lets most of a signature be stepped over.
+        match (0..STRETCH_BYTES_MIN).rfind(|index| old[*index] != new[*index]) {
+            Some(index) => at += index + 1,
+            None => return Some(at),
+        }
+    }
+    None
 }
 
 /// `None` if the patch was not made for `old`.

@@ -414,6 +414,16 @@ impl Rows {
         .collect()
     }
 
+    /// The first of them, which is decoded where it lies.
+    pub fn first<T: DeserializeOwned>(&mut self, from: &RowKey, to: &RowKey) -> Result<Option<T>> {
+        let mut first = None;
+        self.visit(from, to, &mut |_, bytes| {
+            first = Some(postcard::take_from_bytes(bytes).map(|(value, _)| value));
+            false
+        })?;
+        first.transpose().map_err(|_| unreadable())
+    }
+
     /// Shows `visit` the rows in a range as they are stored, until it returns false.
     pub fn visit(&mut self, from: &RowKey, to: &RowKey, visit: &mut Visitor) -> Result<()> {
         Ok(self.store.visit(&from.0, &to.0, visit)?)

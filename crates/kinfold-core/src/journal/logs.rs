@@ -256,8 +256,7 @@ impl Journal {
 
     fn segment_row<T: DeserializeOwned>(&self, rows: &mut Rows, place: Place) -> Result<T> {
         let end = self.key(Table::Segment).index(place.branch).end();
-        let found = rows.scan(&self.segment_key(place), &end, 1)?.pop();
-        found.map(|(_, segment)| segment).ok_or_else(missing)
+        rows.first(&self.segment_key(place), &end)?.ok_or_else(missing)
     }
 
     /// A walk along a log relies on each segment to take it further, and no further than the tip.

@@ -26,6 +26,10 @@ pub(super) struct Logged {
 
 impl Logged {
     pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<OpenBin<Self>, DiskError> {
+        // That spares the hints which make the reads of a cold bin overlap.
+        if let Some(open) = Self::open_at_hand(depot.clone(), bin) {
+            return Ok(open);
+        }
         let (state, held_bytes, layers) = depot.read_head(bin)?;
         OpenBin::open(Self::new(depot, bin, state), bin, held_bytes, &layers)
     }

@@ -179,7 +179,10 @@ impl Segments {
 
     fn sync_files(&self) -> Result<(), DiskError> {
         self.write_gathered()?;
-        for segment in self.all().iter().filter(|it| it.is_unsynced.swap(false, SeqCst)) {
+        let is_unsynced =
+            |it: &&Arc<Segment>| it.is_unsynced.load(SeqCst) && it.is_unsynced.swap(false, SeqCst);
+        let unsynced = Vec::from_iter(self.all.read().values().filter(is_unsynced).cloned());
+        for segment in unsynced {
             segment.file.sync_data().at(&segment.path)?;
             check_name(&segment.path, &segment.file)?;
         }

@@ -7,21 +7,45 @@ use kinfold_core::Bin;
 use super::{LEAF_BYTES_FULL, LENGTHS_BYTES, Leaf, OpenBin, Shelf, series_of};
 use crate::store::page::put_bytes;
 
-/// A log's facts leave the head once it has this much of them, because a comparison or a receipt needs none.
-const FACTS_BYTES_FULL: usize = 16 << 10;
+/// A log's facts leave the head once it has this much of them, because a comparison or a receipt needs none. Smaller
+/// leaves would cost a returning guardian more reads.
+const FACTS: Sizes = Sizes { bytes_min: 8 << 10, bytes_due: 16 << 10 };
 /// So do a table's rows about old epochs.
-const HISTORY_BYTES_FULL: usize = 8 << 10;
+const HISTORY: Sizes = Sizes { bytes_min: 2 << 10, bytes_due: 8 << 10 };
 /// A larger head gives other rows to leaves too. Those may change again, so it waits for longer.
 const HEAD_BYTES_FULL: usize = 128 << 10;
-/// If a table has less of them than this, they stay in the head.
-const OTHER_BYTES_MIN: usize = 32 << 10;
+const OTHERS: Sizes = Sizes { bytes_min: 32 << 10, bytes_due: 32 << 10 };
+/// Leaves of less than half of one of these sizes are joined into one of that size.
+const JOINED_BYTES: [u64; 2] = [16 << 10, LEAF_BYTES_FULL as u64];
 /// The newest leaves of a log or table are still read often, so this many are never joined.
 const SPARED_LEAVES: usize = 2;
+
+/// When rows leave the head.
+#[derive(Clone, Copy)]
+struct Sizes {
+    /// This much leaves if the whole head is written again anyway, as it is for any new leaf.
+    bytes_min: usize,
+    /// This much leaves at once.
+    bytes_due: usize,
+}
+
+/// Neighbours in the head that could make a leaf.
+struct Stretch<'a> {
+    first: &'a [u8],
+    last: &'a [u8],
+    held_bytes: u64,
+    page_bytes: usize,
+    sizes: Sizes,
+}
 
 impl<S: Shelf> OpenBin<S> {
     /// Moves rows from the head into new leaves, and says whether there were any.
     pub(super) fn seal(&mut self) -> bool {
-        let sealed = self.leaves_to_seal();
+        let mut stretches = self.stretches();
+        let is_rewritten = self.layers_to_keep() == 0
+            || stretches.iter().any(|it| it.page_bytes >= it.sizes.bytes_due);
+        stretches.retain(|it| is_rewritten && it.page_bytes >= it.sizes.bytes_min);
+        let sealed = Vec::from_iter(stretches.iter().map(|it| self.leaf_of(it)));
         let has_sealed = !sealed.is_empty();
         for leaf in sealed {
             self.head.remove(&leaf.first, &leaf.last);
@@ -31,9 +55,11 @@ impl<S: Shelf> OpenBin<S> {
         has_sealed
     }
 
-    /// Makes one full leaf of small neighbours. One that cannot be read is left for whoever needs its rows.
+    /// Makes one leaf of small neighbours. One that cannot be read is left for whoever needs its rows.
     pub(super) fn join_leaves(&mut self) {
-        let Some(range) = self.leaves_to_join() else { return };
+        let Some(range) = JOINED_BYTES.into_iter().find_map(|it| self.leaves_to_join(it)) else {
+            return;
+        };
         let small = &self.leaves[range.clone()];
         let places = Vec::from_iter(small.iter().filter_map(|leaf| leaf.place));
         let is_sound =
@@ -46,20 +72,20 @@ impl<S: Shelf> OpenBin<S> {
         }
     }
 
-    fn leaves_to_seal(&self) -> Vec<Leaf> {
-        let (head_bytes, mut sealed) = (self.head_bytes(), Vec::new());
-        if head_bytes <= FACTS_BYTES_FULL {
-            return sealed;
+    fn stretches(&self) -> Vec<Stretch<'_>> {
+        let (head_bytes, mut stretches) = (self.head_bytes(), Vec::new());
+        if head_bytes <= FACTS.bytes_due {
+            return stretches;
         }
         let newest = self.head.rows(&[]).filter_map(|(key, _)| self.bin.epoch_of(key)).max();
         let first_recent = newest.unwrap_or(0).saturating_sub(Bin::RECENT_EPOCHS - 1);
         let is_history = |key: &[u8]| self.bin.epoch_of(key).is_some_and(|it| it < first_recent);
         let mut rows = self.head.rows(&[]).peekable();
         while let Some(&(first, _)) = rows.peek() {
-            let bytes_min = match self.bin.log_of(first) {
-                Some(_) => FACTS_BYTES_FULL,
-                None if is_history(first) => HISTORY_BYTES_FULL,
-                None if head_bytes > HEAD_BYTES_FULL => OTHER_BYTES_MIN,
+            let sizes = match self.bin.log_of(first) {
+                Some(_) => FACTS,
+                None if is_history(first) => HISTORY,
+                None if head_bytes > HEAD_BYTES_FULL => OTHERS,
                 None => {
                     rows.next();
                     continue;
@@ -77,28 +103,31 @@ impl<S: Shelf> OpenBin<S> {
                 page_bytes += key.len() + value.len() + LENGTHS_BYTES;
                 (last, held_bytes) = (key, held_bytes + (key.len() + value.len()) as u64);
             }
-            if page_bytes >= bytes_min {
-                let mut page = Vec::with_capacity(page_bytes);
-                for (key, value) in self.head.rows(first).take_while(|(key, _)| *key <= last) {
-                    put_bytes(&mut page, key);
-                    put_bytes(&mut page, value);
-                }
-                sealed.push(Leaf::new((first, last), held_bytes, page));
-            }
+            stretches.push(Stretch { first, last, held_bytes, page_bytes, sizes });
         }
-        sealed
+        stretches
     }
 
-    /// The last row of small leaves on disk that would fill one, with no row of the head between them.
-    fn leaves_to_join(&self) -> Option<Range<usize>> {
+    fn leaf_of(&self, stretch: &Stretch) -> Leaf {
+        let Stretch { first, last, held_bytes, page_bytes, .. } = *stretch;
+        let mut page = Vec::with_capacity(page_bytes);
+        for (key, value) in self.head.rows(first).take_while(|(key, _)| *key <= last) {
+            put_bytes(&mut page, key);
+            put_bytes(&mut page, value);
+        }
+        Leaf::new((first, last), held_bytes, page)
+    }
+
+    /// The last small leaves on disk that come to `bytes_full`, with no row of the head between them.
+    fn leaves_to_join(&self, bytes_full: u64) -> Option<Range<usize>> {
         let (mut found, mut start, mut held_bytes) = (None, 0, 0);
         for (index, leaves) in self.leaves.windows(1 + SPARED_LEAVES).enumerate() {
             let (leaf, series) = (&leaves[0], series_of(self.bin, &leaves[0].first));
             let is_small = leaf.place.is_some()
-                && leaf.held_bytes < LEAF_BYTES_FULL as u64 / 2
+                && leaf.held_bytes < bytes_full / 2
                 && leaves[SPARED_LEAVES].first.starts_with(series);
             held_bytes += leaf.held_bytes;
-            let is_full = is_small && held_bytes >= LEAF_BYTES_FULL as u64;
+            let is_full = is_small && held_bytes >= bytes_full;
             if is_full {
                 found = Some(start..index + 1);
             }
