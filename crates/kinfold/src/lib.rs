@@ -39,7 +39,6 @@ mod phone;
 mod relay;
 mod relay_list;
 mod secrets;
-#[cfg(feature = "relay")]
 pub mod store;
 pub mod vault;
 
@@ -62,7 +61,6 @@ pub use relay::{
     Admission, ApnsOptions, FcmOptions, Relay, RelayOptions, UrgentMail, WebPushOptions,
 };
 pub use relay_list::{RELAYS_MAX, RelayList};
-#[cfg(feature = "relay")]
 
 /// Runs the manual's Rust example.
 #[cfg(doctest)]
