@@ -102,7 +102,8 @@ impl Clerks {
         Ok(format!("Waiting for {what}."))
     }
 
-    async fn follow(&self) {
+    /// Goes by the latest layout that any relay has.
+    pub async fn follow(&self) {
         // Whoever has the lock is doing the same.
         let Ok(mut operator) = self.operator.try_lock() else { return };
         let reports = operator.status().await;

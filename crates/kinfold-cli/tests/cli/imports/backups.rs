@@ -23,7 +23,7 @@ fn a_service_comes_across(fixture: &str, cells: usize) -> Migration {
     assert!(counts(&last)[5] > 0);
     it.assert_ann_notices_nothing();
     it.assert_the_others_stay_out();
-    it.assert_recovers_the_photo();
+    assert!(it.recovers_the_photo() < 50_000);
     it
 }
 

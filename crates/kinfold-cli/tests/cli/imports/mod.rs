@@ -144,8 +144,8 @@ impl Migration {
         self.phones.run("tablet", &["get", "note"]).unwrap_err();
     }
 
-    /// A new phone recovers ann, and only the service has the photo for it.
-    fn assert_recovers_the_photo(&self) {
+    /// A new phone recovers ann with her photo. Returns the most that a guardian has sent in one wake.
+    fn recovers_the_photo(&self) -> u64 {
         let relays = self.contacts.iter().map(|it| format!("--relay={it}"));
         succeed(self.phones.command("new").args(["init", "new"]).args(relays));
         let link = text(&self.phones.run("bo", &["link", "ann"]).unwrap()["link"]);
@@ -155,14 +155,16 @@ impl Migration {
             self.phones.approve(phone, &request).unwrap();
         }
         let photo = || self.phones.command("new").args(["get", "photo"]).output().unwrap().stdout;
+        let mut most = 0;
         let wake_all = |_| {
             for phone in &GUARDIANS[..3] {
-                assert!(self.sync(phone).unwrap() < 50_000, "{phone} has uploaded the photo");
+                most = most.max(self.sync(phone).unwrap());
             }
             self.sync("new").ok();
             photo() == [0; 100_000]
         };
         assert!((0..12).any(wake_all));
+        most
     }
 }
 

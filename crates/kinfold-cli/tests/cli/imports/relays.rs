@@ -40,13 +40,14 @@ fn three_relays_of_0_9_0_come_across() {
         |place: usize| reports.iter().chain([&report]).map(|it| counts(it)[place]).sum::<u64>();
     assert_eq!([0, 1, 2, 3, 4].map(sum), [6, 4, 0, 3, 6]);
     assert!(sum(5) > 0);
+    assert_eq!(objects(&it, "bucket").len(), 1);
 
     for relay in [trimmed, whole, third] {
         fs::remove_dir_all(it.path(&format!("{relay}/bucket"))).unwrap();
     }
     it.assert_ann_notices_nothing();
     it.assert_the_others_stay_out();
-    it.assert_recovers_the_photo();
+    assert!(it.recovers_the_photo() < 50_000);
 }
 
 #[test]
@@ -79,7 +80,24 @@ fn an_object_that_a_relay_has_lost_is_refilled_by_a_member() {
     it.assert_refused(&last(&whole), Kind::Refused, "1 of the");
     it.import(&format!("{} --refill", last(&whole))).unwrap();
     [trimmed, third].iter().for_each(|relay| drop(it.import(&last(relay)).unwrap()));
-    it.sync("bo").unwrap();
+    GUARDIANS[..3].iter().for_each(|phone| drop(it.sync(phone)));
+    // The new phone finds the loss, and a guardian is asked for the photo.
+    assert!(it.recovers_the_photo() > 100_000);
+}
+
+#[test]
+fn a_damaged_mailbox_is_named_and_keeps_its_journal_out_of_date() {
+    let (it, [trimmed, whole, third]) = three_relays();
+    it.import(&last(&whole)).unwrap();
+    let log = it.path(&format!("{trimmed}/data/mailboxes/log-0000000000000000"));
+    let mut bytes = fs::read(&log).unwrap();
+    let from = bytes.len() / 2;
+    bytes[from..].iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+    fs::write(log, bytes).unwrap();
+    it.assert_refused(&last(&trimmed), Kind::Refused, "not come across whole");
+    it.import(&format!("{} --refill", last(&trimmed))).unwrap();
+    it.import(&last(&third)).unwrap();
+    it.assert_out_of_date("bo");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::Mailboxes;
 use super::absence::Placing;
 use super::backups::{MailboxPages, Page};
 pub use super::objects::copy_objects;
-use super::objects::named_objects;
+use super::objects::objects_beyond;
 use super::refill::Gaps;
 use super::slip::{Author, Listed, Slip};
 use super::{lock, passes};
@@ -20,7 +20,7 @@ use crate::journal::Journal;
 use crate::layout::{Layout, Site};
 use crate::rows::Rows;
 use crate::upgrade::hidden_rows;
-use crate::{Bin, JournalId, ObjectName, Pass, PeerKey, Result, Time};
+use crate::{Bin, Head, JournalId, ObjectName, Pass, PeerKey, Result, Time};
 
 /// The mailboxes of a separate relay, or some of those of a service on PostgreSQL.
 pub struct OldStore<'a> {
@@ -38,6 +38,7 @@ pub struct OldStore<'a> {
 pub struct OldMailbox {
     journal: Journal,
     rows: Rows,
+    slip: Vec<u8>,
     pages: MailboxPages,
     tails: Tails,
     has_gap: bool,
@@ -70,9 +71,10 @@ impl OldStore<'_> {
                 slip.vouch(&picked, |key| key == self.key);
             }
         }
-        let pages = MailboxPages::new((&journal, &mut rows), encoded(&slip))?;
+        let slip = if slip == Slip::default() { Vec::new() } else { encode(&slip) };
+        let pages = MailboxPages::new((&journal, &mut rows), slip.clone())?;
         let tails = Tails::new((&journal, &mut rows))?;
-        Ok(OldMailbox { journal, rows, pages, tails, has_gap })
+        Ok(OldMailbox { journal, rows, slip, pages, tails, has_gap })
     }
 }
 
@@ -82,14 +84,18 @@ impl OldMailbox {
         self.has_gap
     }
 
-    /// Its journal.
-    pub fn id(&self) -> JournalId {
-        self.journal.id
+    /// Its journal, and the tips of its logs. That is what [`Compare`](crate::backup::Request::Compare) asks about.
+    pub fn tips(&self) -> (JournalId, Vec<Head>) {
+        (self.journal.id, self.journal.tips())
     }
 
-    /// The objects in which its pages place bodies.
-    pub fn objects(&mut self) -> Result<Vec<ObjectName>> {
-        named_objects(&self.journal, &mut self.rows)
+    /// Leaves out the facts up to these heads, which the cell holds. Returns the objects that the other facts name.
+    /// Call it before the first page.
+    pub fn leave_out(&mut self, held: Vec<Head>) -> Result<Vec<ObjectName>> {
+        let Self { journal, rows, slip, .. } = self;
+        let cut = journal.find_held(rows, &held)?.ancestors;
+        self.pages = MailboxPages::beyond((journal, rows), slip.clone(), held)?;
+        objects_beyond(journal, rows, &cut)
     }
 
     /// There is none after the [last](Page::is_last).
@@ -115,8 +121,4 @@ pub fn ban(id: JournalId) -> Page {
 /// The page that lets phones found a journal's mailbox with no pass.
 pub fn admission(id: JournalId, service: &SigningSecret) -> Page {
     Page::of_slip(id, encode(&Slip::of_founding(None, None, Some(Pass::issue(id, service)))))
-}
-
-fn encoded(slip: &Slip) -> Vec<u8> {
-    if *slip == Slip::default() { Vec::new() } else { encode(slip) }
 }

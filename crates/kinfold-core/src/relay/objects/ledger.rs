@@ -233,13 +233,22 @@ impl Ledger {
     }
 }
 
-/// The objects that a mailbox's rows name. It reads no facts of one that has never had a note.
-pub(in crate::relay) fn named_objects(
+/// The objects with the bodies of a mailbox's facts beyond `held`, and of those that wait for a refill. It reads no facts
+/// if there can be none.
+pub(in crate::relay) fn objects_beyond(
     journal: &Journal,
     rows: &mut Rows,
+    held: &Cut,
 ) -> Result<Vec<ObjectName>> {
-    let has_notes = rows.first_bytes(&row(), &row().next())?.is_some();
-    Ok(if has_notes { journal.objects(rows)?.into_keys().collect() } else { Vec::new() })
+    let has_more = !held.covers(&journal.whole_cut()) || !journal.tails().is_empty();
+    if !has_more || rows.first_bytes(&row(), &row().next())?.is_none() {
+        return Ok(Vec::new());
+    }
+    let is_beyond = |(_, Usage { spans, .. }): &(ObjectName, Usage)| {
+        !journal.tails().is_empty()
+            || spans.iter().any(|(branch, span)| held.get(*branch) + 1 < span.end)
+    };
+    Ok(journal.objects(rows)?.into_iter().filter(is_beyond).map(|(name, _)| name).collect())
 }
 
 /// A clock that is set to before 1970 stands still at 0.

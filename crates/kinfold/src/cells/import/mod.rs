@@ -14,9 +14,10 @@ use tokio::sync::mpsc;
 
 use self::reading::{Found, Reading};
 use self::source::OldSource;
-use super::init::block_on;
+use super::clerks::Clerks;
 use super::{Description, Giver, Operator};
 use crate::bucket::OpenBucket;
+use crate::files::cannot;
 use crate::{Error, RelayOptions, Result};
 
 /// So many pages, of about 64 KiB each, wait between the readers and the cells.
@@ -86,7 +87,7 @@ pub struct Imported {
 impl Import {
     /// `config` is the service's description, or the settings of one of its relays. The old files are only read.
     /// If this is cut short, call it again. It blocks, so do not call it from a task.
-    pub fn run(&self, config: &Path, mut tell: impl FnMut(ImportNews) + Send) -> Result<Imported> {
+    pub fn run(&self, config: &Path, mut tell: impl FnMut(ImportNews)) -> Result<Imported> {
         let mut operator = Operator::of_cells(config)?;
         operator.layout_key()?;
         let service = operator.layout.service();
@@ -98,12 +99,17 @@ impl Import {
         let source = OldSource::open(self, service, &mut |it| tell(ImportNews::Progress(it)))?;
         let (key, is_final) = (source.key, source.is_final);
 
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let runtime = runtime.map_err(cannot("start a runtime"))?;
         let mut progress = |what: &str| tell(ImportNews::Progress(what));
-        block_on(|| operator.await_imports((&source.relays, source.bytes), &mut progress))?;
+        runtime.block_on(operator.await_imports((&source.relays, source.bytes), &mut progress))?;
         let is_final = is_final && operator.layout.awaited().any(|it| it == key);
         let reading = Reading {
             source,
             operator: &operator,
+            clerks: runtime.block_on(Clerks::new(&operator, &operator.secret)),
+            runtime: &runtime,
             bucket: bucket.as_ref().map(|it| &it.client),
             is_final,
             refill: self.refill,
@@ -112,9 +118,9 @@ impl Import {
         let (found, finds) = mpsc::channel(PAGES_MAX);
         std::thread::scope(|scope| {
             reading.start(scope, found);
-            block_on(|| async {
+            runtime.block_on(async {
                 let giver = operator.giver(Source::Import).await?;
-                imported.give_all((giver, finds), &|| reading.percent(), &mut tell).await
+                imported.give_all((giver, finds), || reading.percent(), &mut tell).await
             })
         })?;
         let is_backup = reading.source.is_backup();
@@ -122,7 +128,7 @@ impl Import {
         if is_final {
             self.require_all(&imported, is_backup)?;
             let progress = |what: &str| tell(ImportNews::Progress(what));
-            block_on(|| operator.stop_awaiting(key, progress))?;
+            runtime.block_on(operator.stop_awaiting(key, progress))?;
         }
         Ok(Imported { awaited: operator.layout.awaited().collect(), ..imported })
     }
@@ -150,7 +156,7 @@ impl Imported {
     async fn give_all(
         &mut self,
         (mut giver, mut finds): (Giver, mpsc::Receiver<Result<Found>>),
-        percent: &(dyn Fn() -> u64 + Sync),
+        percent: impl Fn() -> u64,
         tell: &mut impl FnMut(ImportNews),
     ) -> Result<()> {
         // A mailbox counts once, though it may have several faults.

@@ -1,25 +1,32 @@
 //! The threads that turn an old relay's mailboxes into pages, and copy its objects to the service's bucket.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::Scope;
 
-use kinfold_core::backup::{Entry, Page};
+use kinfold_core::backup::{Entry, Page, Reply, Request};
 use kinfold_core::import::{self, OldMailbox, OldStore};
-use kinfold_core::{Bucket, DiskError, JournalId, Mailboxes};
+use kinfold_core::{Bucket, Cell, DiskError, Head, JournalId, Mailboxes, ObjectName};
+use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Sender;
 
 use super::source::{Job, OldSource};
 use super::{LeftBehind, Operator};
 use crate::bucket::Client;
+use crate::cells::clerks::{Clerks, unexpected};
 use crate::driver::Clock;
 use crate::{Error, Result};
 
-/// Each holds one mailbox's head, one leaf and one object. They mostly wait for buckets.
+/// Each holds the heads of its jobs' mailboxes, one leaf and one object. They mostly wait for cells and buckets.
 const THREADS: usize = 16;
+/// One question to a cell covers these.
+const JOBS_AT_ONCE: usize = 8;
 
 pub(super) struct Reading<'a> {
     pub source: OldSource,
     pub operator: &'a Operator,
+    pub clerks: Clerks,
+    pub runtime: &'a Runtime,
     /// The service's.
     pub bucket: Option<&'a Client>,
     /// Whether the source has stopped for good, and the service awaits it.
@@ -51,39 +58,80 @@ impl Reading<'_> {
     }
 
     fn work(&self, out: &Out) -> Result<()> {
-        while let Some(job) = { self.source.jobs.lock().next() } {
-            let found = match job? {
-                Job::Mailbox { of, id, has_generation } => match self.read((&of, id), out) {
-                    Err(Error::Disk(DiskError::Damaged(_))) => {
-                        Found::Mailbox(id, Err(LeftBehind::Damaged))
+        while let jobs = { Vec::from_iter(self.source.jobs.lock().by_ref().take(JOBS_AT_ONCE)) }
+            && !jobs.is_empty()
+        {
+            let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+            for job in jobs {
+                let found = match job? {
+                    Job::Mailbox { of, id, has_generation } => match self.open(&of, id)? {
+                        Err(why) => Found::Mailbox(id, Err(why)),
+                        Ok(mailbox) => {
+                            let cell = self.clerks.layout().cell_of(&id.0);
+                            by_cell.entry(cell).or_default().push((mailbox, has_generation));
+                            continue;
+                        }
+                    },
+                    // The old relay may yet lift a ban, or get a later token.
+                    _ if !self.is_final => continue,
+                    Job::Ban(id) => Found::Ban(import::ban(id)),
+                    Job::Admission(id) => {
+                        Found::Admission(import::admission(id, &self.operator.secret))
                     }
-                    Ok(Ok(_)) if !has_generation && self.is_final => {
-                        Found::Mailbox(id, Err(LeftBehind::UnknownGeneration))
-                    }
-                    read => Found::Mailbox(id, read?.map(|has_gap| has_gap && has_generation)),
-                },
-                // The old relay may yet lift a ban, or get a later token.
-                _ if !self.is_final => continue,
-                Job::Ban(id) => Found::Ban(import::ban(id)),
-                Job::Admission(id) => {
-                    Found::Admission(import::admission(id, &self.operator.secret))
-                }
-                Job::PushRecord(phone, it) => Found::Entry(Entry::PushRecord(phone, it.into())),
-            };
-            send(out, found)?;
+                    Job::PushRecord(phone, it) => Found::Entry(Entry::PushRecord(phone, it.into())),
+                };
+                send(out, found)?;
+            }
+            by_cell.into_iter().try_for_each(|(cell, some)| self.read_all(cell, some, out))?;
         }
         Ok(())
     }
 
+    fn open(&self, mailboxes: &Mailboxes, id: JournalId) -> Result<Result<OldMailbox, LeftBehind>> {
+        let (key, layout, is_final) = (self.source.key, &self.operator.layout, self.is_final);
+        let store = OldStore { mailboxes, key, layout, is_final };
+        unless_damaged(store.open(id, Clock::new(0).now()).map(Ok))
+    }
+
+    /// With each mailbox comes whether its generation is known.
+    fn read_all(&self, cell: Cell, all: Vec<(OldMailbox, bool)>, out: &Out) -> Result<()> {
+        let tips = Vec::from_iter(all.iter().map(|(mailbox, _)| mailbox.tips()));
+        let mut held = self.held_of(cell, tips.clone())?.into_iter();
+        for ((mailbox, has_generation), (id, _)) in all.into_iter().zip(tips) {
+            let outcome = match unless_damaged(self.read(
+                (id, mailbox),
+                held.next().unwrap_or_default(),
+                out,
+            ))? {
+                Ok(_) if !has_generation && self.is_final => Err(LeftBehind::UnknownGeneration),
+                outcome => outcome.map(|has_gap| has_gap && has_generation),
+            };
+            send(out, Found::Mailbox(id, outcome))?;
+        }
+        Ok(())
+    }
+
+    /// If the cell does not say, it is given everything.
+    fn held_of(&self, cell: Cell, tips: Vec<(JournalId, Vec<Head>)>) -> Result<Vec<Vec<Head>>> {
+        let (layout, turn) = (self.clerks.layout(), tips.first().map_or(0, |it| it.0.0[31].into()));
+        let request = Request::Compare(tips);
+        let asked = self.clerks.ask(((&layout, cell, turn), 1), &request, |_| Err(unexpected()));
+        Ok(match self.runtime.block_on(asked)?.ok().and_then(|mut replies| replies.pop()) {
+            Some(Reply::Held(held)) => held,
+            _ => {
+                self.runtime.block_on(self.clerks.follow());
+                Vec::new()
+            }
+        })
+    }
+
     fn read(
         &self,
-        (mailboxes, id): (&Mailboxes, JournalId),
+        (id, mut mailbox): (JournalId, OldMailbox),
+        held: Vec<Head>,
         out: &Out,
     ) -> Result<Result<bool, LeftBehind>> {
-        let (key, layout, is_final) = (self.source.key, &self.operator.layout, self.is_final);
-        let mut mailbox =
-            OldStore { mailboxes, key, layout, is_final }.open(id, Clock::new(0).now())?;
-        let has_objects = self.bring_objects(&mut mailbox)?;
+        let has_objects = self.bring_objects(id, mailbox.leave_out(held)?)?;
         // A cell keeps the first place that it is given for a body, and another old relay may have a sound one.
         while (has_objects || self.refill)
             && let Some(page) = mailbox.next_page()?
@@ -94,8 +142,7 @@ impl Reading<'_> {
     }
 
     /// Says whether the service's bucket has all of them now.
-    fn bring_objects(&self, mailbox: &mut OldMailbox) -> Result<bool> {
-        let names = mailbox.objects()?;
+    fn bring_objects(&self, id: JournalId, names: Vec<ObjectName>) -> Result<bool> {
         if names.is_empty() {
             return Ok(true);
         }
@@ -103,14 +150,18 @@ impl Reading<'_> {
             "the old mailboxes have values in a bucket, so the service needs a `[bucket]` too";
         let to = self.bucket.ok_or_else(|| Error::Invalid(why.into()))?;
         let from = self.source.bucket.as_ref().map(|it| &it.client);
-        import::copy_objects((mailbox.id(), names), from.map(|it| it as &dyn Bucket), to).map_err(
-            |_| {
-                let fault = |client: &Client| client.fault().map(|trouble| client.error(&trouble));
-                let unknown =
-                    || Error::Io("a bucket does not answer in time. Run this again".into());
-                fault(to).or_else(|| fault(from?)).unwrap_or_else(unknown)
-            },
-        )
+        import::copy_objects((id, names), from.map(|it| it as &dyn Bucket), to).map_err(|_| {
+            let fault = |client: &Client| client.fault().map(|trouble| client.error(&trouble));
+            let unknown = || Error::Io("a bucket does not answer in time. Run this again".into());
+            fault(to).or_else(|| fault(from?)).unwrap_or_else(unknown)
+        })
+    }
+}
+
+fn unless_damaged<T>(result: Result<Result<T, LeftBehind>>) -> Result<Result<T, LeftBehind>> {
+    match result {
+        Err(Error::Disk(DiskError::Damaged(_))) => Ok(Err(LeftBehind::Damaged)),
+        result => result,
     }
 }
 

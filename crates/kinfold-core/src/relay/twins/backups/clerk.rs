@@ -12,7 +12,7 @@ use crate::limits::BACKUP_MAILBOXES_MAX;
 use crate::relay::stake::{Outcome, Stake};
 use crate::relay::twins::{Passed, Twins};
 use crate::relay::{Inbox, Mailboxes};
-use crate::{Error, JournalId, PeerKey, Result, Time};
+use crate::{Error, Head, JournalId, PeerKey, Result, Time};
 
 /// What an operator wants of one relay of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum Request {
     Read(Vec<JournalId>),
     /// All its push records. Any two relays have all that were confirmed.
     PushRecords,
+    /// What it holds of these mailboxes, whose tips elsewhere are these. An import then leaves that out.
+    Compare(Vec<(JournalId, Vec<Head>)>),
     /// Merges these in. The reply means that two sites have synced the pages, and this one the push records.
     Give(Source, Vec<Entry>),
 }
@@ -36,7 +38,9 @@ pub enum Reply {
     Done,
     /// For [`Request::List`].
     Listed(Listed),
-    /// These mailboxes lack some of what was given, and so have a `Lost` gap.
+    /// For each mailbox of a [`Request::Compare`]: heads that two sites hold.
+    Held(Vec<Vec<Head>>),
+    /// These mailboxes lack some of what was given. After a restore they have a `Lost` gap.
     Given(Vec<JournalId>),
     /// This says why. A twin may do better, or this relay later.
     Refused(String),
@@ -69,7 +73,7 @@ enum Step {
     Read(Box<Reading>),
     ReadPushRecords(Option<PeerKey>),
     Take(Source, Vec<Entry>),
-    Confirm(Vec<JournalId>),
+    Confirm(Reply),
     End,
 }
 
@@ -141,6 +145,13 @@ impl Clerk {
                 self.begin_round(ids.iter().copied().collect())?;
                 (Step::Read(Reading::new(&relay, ids, passed).into()), None)
             }
+            Step::Begin(Request::Compare(all)) => {
+                let some = all.iter().take(BACKUP_MAILBOXES_MAX);
+                let held = some.map(|(id, tips)| relay.held_heads(*id, tips, clock()));
+                let held = held.collect::<Result<_>>()?;
+                self.begin_round(all.iter().map(|(id, _)| *id).collect())?;
+                (Step::Confirm(Reply::Held(held)), None)
+            }
             // A twin may have taken a mailbox's earlier pages, or its ban.
             Step::Begin(Request::Give(source, entries)) => {
                 self.begin_round(mailboxes_of(&entries))?;
@@ -160,9 +171,9 @@ impl Clerk {
             Step::Take(source, entries) => {
                 let incomplete = relay.take_entries(source, &entries, clock)?;
                 self.begin_round(mailboxes_of(&entries))?;
-                (Step::Confirm(incomplete), None)
+                (Step::Confirm(Reply::Given(incomplete)), None)
             }
-            Step::Confirm(incomplete) => (Step::End, Some(Reply::Given(incomplete))),
+            Step::Confirm(reply) => (Step::End, Some(reply)),
             Step::End => return refuse("it has answered that request"),
         };
         self.step = step;

@@ -77,8 +77,17 @@ impl Page {
 impl MailboxPages {
     /// `slip` is encoded, or empty for none.
     pub fn new((journal, rows): (&Journal, &mut Rows), slip: Vec<u8>) -> Result<Self> {
+        Self::beyond((journal, rows), slip, Vec::new())
+    }
+
+    /// The same without the facts up to these `heads`.
+    pub fn beyond(
+        (journal, rows): (&Journal, &mut Rows),
+        slip: Vec<u8>,
+        heads: Vec<Head>,
+    ) -> Result<Self> {
         let (pull, digest, chain, recent) = Default::default();
-        let (holding, shelves) = (Holding { heads: Vec::new(), latest_base: 0 }, Some(Vec::new()));
+        let (holding, shelves) = (Holding { heads, latest_base: 0 }, Some(Vec::new()));
         let mut all = Want { id: journal.id, pull, digest, chain, holding, recent, shelves };
         let first = if journal.root.chain == 0 { Part::Statements } else { Part::Facts };
         let pages = Pages::new(&mut all, (journal, rows))?;

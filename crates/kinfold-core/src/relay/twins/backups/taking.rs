@@ -8,7 +8,7 @@ use crate::relay::mailbox::{Fate, Replica, Share};
 use crate::relay::slip::Slip;
 use crate::relay::twins::Goods;
 use crate::relay::{Mailbox, Mailboxes};
-use crate::{Error, JournalId, Result, Time};
+use crate::{Error, Head, JournalId, Result, Time};
 
 impl Mailboxes {
     /// Returns the mailboxes that lack some of it.
@@ -22,7 +22,8 @@ impl Mailboxes {
             return refuse("the disks of its cell are full");
         }
         if source == Source::Import && self.used_bytes() >= self.limits.total_bytes_max {
-            return refuse("its cell is full: raise `total_bytes_max`, or add a cell");
+            let why = "its cell is full: raise `total_bytes_max`, or add a cell";
+            return Err(Error::Invalid(why.into()));
         }
         let (mut incomplete, mut records) = (Vec::new(), Vec::new());
         for entry in entries {
@@ -41,6 +42,19 @@ impl Mailboxes {
         incomplete.sort_unstable();
         incomplete.dedup();
         Ok(incomplete)
+    }
+
+    /// Its own tips, and those of the other `tips` that it holds. So it may be behind or ahead in each log.
+    pub(super) fn held_heads(&self, id: JournalId, tips: &[Head], now: Time) -> Result<Vec<Head>> {
+        self.check_custody(id)?;
+        let held = |_: &mut _, Replica { journal, rows, .. }: &mut Replica| {
+            let mut held = journal.tips();
+            for tip in tips {
+                held.extend(journal.find(rows, tip)?.map(|_| *tip));
+            }
+            Ok(held)
+        };
+        Ok(self.look_into(id, now, held)?.unwrap_or_default())
     }
 
     /// Returns whether the mailbox holds all that it should by now.

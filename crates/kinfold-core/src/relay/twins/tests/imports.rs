@@ -47,10 +47,13 @@ impl Trio {
         self.run(MOMENT_MS);
     }
 
-    fn pages_of(&self, (key, old): (PeerKey, &mut Trio), people: &People) -> Vec<Entry> {
-        let (now, layout) = (old.now(), &*self.layout);
+    fn pages_of(&mut self, (key, old): (PeerKey, &mut Trio), people: &People) -> Vec<Entry> {
+        let (now, layout) = (old.now(), &*self.layout.clone());
         let store = OldStore { mailboxes: old.relay(A).mailboxes(), key, layout, is_final: true };
         let mut mailbox = store.open(people.id, now).unwrap();
+        if let Reply::Held(mut held) = self.request(B, Request::Compare(vec![mailbox.tips()])).1 {
+            mailbox.leave_out(held.remove(0)).unwrap();
+        }
         std::iter::from_fn(|| mailbox.next_page().unwrap()).map(Entry::Page).collect()
     }
 
@@ -138,6 +141,20 @@ fn a_save_that_waited_for_a_refill_comes_across_once_the_cell_has_what_it_follow
 }
 
 #[test]
+fn an_import_leaves_out_what_the_cell_holds_whichever_is_ahead() {
+    let (people, mut trio) = (People::new(1), Trio::new());
+    let mut old = [3, 4].map(|count| old_relay(&people, chunks(&people, count).0));
+    trio.await_only(&OLD);
+    let sent = [0, 1, 1, 0].map(|place| {
+        let pages = trio.pages_of((OLD[place], &mut old[place]), &people);
+        let bytes: usize = pages.iter().map(Entry::bytes).sum();
+        assert_eq!(trio.request(A, Request::Give(Source::Import, pages)).1, Reply::Given(vec![]));
+        bytes / CHUNK_BYTES
+    });
+    assert_eq!(sent, [3, 1, 0, 0]);
+}
+
+#[test]
 fn no_object_is_condemned_while_an_import_may_yet_name_it() {
     let people = People::new(1);
     let ((mut trio, bucket), object) = (with_bucket(&people), [9; 8]);
@@ -173,8 +190,11 @@ fn whatever_is_killed_a_current_answer_has_the_mail_of_both_old_relays() {
             assert!(has_all || !is_current, "seed {seed}");
             is_current
         };
+        let mut pages = Vec::new();
         while done < OLD.len() {
-            let pages = trio.pages_of((OLD[done], &mut old[done]), &people);
+            if given == 0 {
+                pages = trio.pages_of((OLD[done], &mut old[done]), &people);
+            }
             let [site, victim] = [(); 2].map(|()| Site::in_turn(rng.below(3) as usize));
             let mut clerk =
                 trio.clerk(site, Request::Give(Source::Import, pages[given..=given].into()));
@@ -183,7 +203,7 @@ fn whatever_is_killed_a_current_answer_has_the_mail_of_both_old_relays() {
                 (0..steps).find_map(|_| (trio.run(1), clerk.poll(&|| trio.now()).unwrap()).1);
             drop(clerk);
             given = match reply {
-                Some(Reply::Given(_)) => given + 1,
+                Some(Reply::Given(lacking)) if lacking.is_empty() => given + 1,
                 _ => given * rng.below(2) as usize,
             };
             if given == pages.len() {
