@@ -20,7 +20,7 @@ fn a_service_comes_across(fixture: &str, cells: usize) -> Migration {
 
     let last = it.import(FINAL).unwrap();
     assert_eq!((&counts(&last)[..5], &last["awaited"]), (&[3, 2, 0, 1, 3][..], &json!([])));
-    assert!(counts(&last)[5] > 0);
+    it.assert_has_bos_token();
     it.assert_ann_notices_nothing();
     it.assert_the_others_stay_out();
     assert!(it.recovers_the_photo() < 50_000);
@@ -81,16 +81,16 @@ fn a_wrong_file_is_refused_with_its_cause_and_changes_nothing() {
 #[test]
 fn the_wait_ends_only_once_all_is_in_and_no_later_import_vouches() {
     let it = Migration::start("service-0.9.0", 1);
+    fs::rename(it.path("bucket"), it.path("unmounted")).unwrap();
+    fs::create_dir(it.path("bucket")).unwrap();
+    it.assert_refused(FINAL, Kind::Failed, "no marker");
+    fs::rename(it.path("unmounted"), it.path("bucket")).unwrap();
     let table = |rows: String| fs::write(it.path("other"), format!("number,generation\r\n{rows}"));
     let with_other = "backup --copy=final --generations other";
     table(String::new()).unwrap();
     it.assert_refused(with_other, Kind::Refused, "3 of the 3 mailboxes");
     table((0..1024).map(|it| format!("{it},3864527110236418011\r\n")).collect()).unwrap();
     it.assert_refused(with_other, Kind::Refused, "every mailbox is out of date");
-    fs::rename(it.path("bucket"), it.path("unmounted")).unwrap();
-    fs::create_dir(it.path("bucket")).unwrap();
-    it.assert_refused(FINAL, Kind::Failed, "no marker");
-    fs::rename(it.path("unmounted"), it.path("bucket")).unwrap();
     it.assert_out_of_date("bo");
 
     assert_eq!(it.import(&format!("{with_other} --refill")).unwrap()["awaited"], json!([]));
@@ -100,7 +100,25 @@ fn the_wait_ends_only_once_all_is_in_and_no_later_import_vouches() {
     it.assert_ann_notices_nothing();
 }
 
-/// Only ann's note shows whether an answer has all: a guardian whose wake succeeds must have been given it.
+#[test]
+fn a_mailbox_that_lacks_a_piece_is_named_and_stays_out_of_date() {
+    let it = Migration::start("service-0.9.0", 1);
+    let sound = fs::read(it.path("backup")).unwrap();
+    let (mut rest, mut without_slabs) = (&sound[56..], sound[..56].to_vec());
+    while let Some(length) = rest.first_chunk().map(|it| u32::from_le_bytes(*it) as usize) {
+        let record = rest.split_off(..12 + length).unwrap();
+        without_slabs.extend(record.iter().filter(|_| record.get(12) != Some(&1)));
+    }
+    fs::write(it.path("backup"), without_slabs).unwrap();
+    it.import("earlier-backup").unwrap();
+    let said = it.cells.command("").args(it.import_words(FINAL)).output().unwrap();
+    assert_eq!(said.status.code(), Some(4));
+    assert_eq!(String::from_utf8_lossy(&said.stderr).matches(" is damaged.").count(), 3);
+    it.import(&format!("{FINAL} --refill")).unwrap();
+    it.assert_out_of_date("bo");
+}
+
+/// Ed's one wake that succeeds must bring ann's note, or it would have too few receipts.
 #[test]
 fn no_wake_succeeds_too_early_whenever_the_command_and_a_relay_are_killed() {
     let mut it = Migration::start("service-0.9.0", 1);

@@ -134,6 +134,16 @@ impl Migration {
         assert_eq!(note["version"]["state"], "acknowledged");
     }
 
+    /// Call it before bo wakes, and gives it again.
+    #[track_caller]
+    fn assert_has_bos_token(&self) {
+        self.cells
+            .run("", &["service", "backup", &self.path("new-backup"), &self.config()])
+            .unwrap();
+        let held = fs::read(self.path("new-backup")).unwrap();
+        assert!(held.windows(32).any(|it| it == [0xb0; 32] || it == b"b0".repeat(16)));
+    }
+
     /// Gaps stay, and neither a banned owner nor a removed device gets in.
     #[track_caller]
     fn assert_the_others_stay_out(&self) {

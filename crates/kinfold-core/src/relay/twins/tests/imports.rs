@@ -134,6 +134,13 @@ fn a_save_that_waited_for_a_refill_comes_across_once_the_cell_has_what_it_follow
     trio.await_only(&OLD);
     assert!(!trio.import((OLD[0], &mut trimmed), &people));
     assert!(trio.import((OLD[1], &mut whole), &people) && !trio.holds(A, &people, waiting));
+    trio.await_only(&[]);
+    assert_eq!(trio.gap_at(B, &people), Some(Gap::Lost));
+
+    let mut trio = Trio::new();
+    trio.await_only(&OLD);
+    assert!(!trio.import((OLD[0], &mut trimmed), &people));
+    assert!(trio.import((OLD[1], &mut whole), &people));
     assert!(trio.import((OLD[0], &mut trimmed), &people));
     trio.await_only(&[]);
     let phone = trio.fetch(C, &people);
