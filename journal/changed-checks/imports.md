@@ -14,6 +14,7 @@ An import into PostgreSQL is gone, and with it the record in each mailbox that t
 Three things were checked and no longer hold:
 
 - A trimmed mailbox was copied row by row. Now it comes across only if the cell has the facts that it had let go.
-- A phone's stamp from an old relay showed that the imported folder had been put back. A cell ignores stamps, so `--copy final` is believed.
+- A phone's stamp from an old relay showed that the imported folder had been put back. A cell ignores stamps, so `--copy final` is believed,
+  and so is a relay's log whose last records have rotted, which looks like a torn write.
   A phone that misses an acknowledged save still opens a gap.
 - A second relay's import brought a body that the first one's bucket had lost. Now the import holds such a mailbox back, so that the second relay's comes first.

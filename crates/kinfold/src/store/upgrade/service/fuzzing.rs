@@ -5,7 +5,8 @@
 
 use std::io::Write;
 
-use kinfold_core::fuzzing::{FRAME_END, Target, split};
+#[cfg(feature = "fuzzing")]
+use kinfold_core::fuzzing::Target;
 use kinfold_core::{Bin, Depot, DiskError, JournalId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,8 +16,11 @@ use crate::store::{BinName, put_bytes};
 use crate::{Error, Result};
 
 const ID: JournalId = JournalId([0; 32]);
+/// It ends a record or a piece in an input.
+const END: u8 = 0xfe;
 
 /// Reading gives rows, or says what is wrong with the file or the mailbox.
+#[cfg(feature = "fuzzing")]
 pub const OLD_BACKUP: Target = Target { seeds, run };
 
 fn seeds() -> Vec<Vec<u8>> {
@@ -26,13 +30,14 @@ fn seeds() -> Vec<Vec<u8>> {
     let records = [&mailbox(pieces.into_iter())[..], &lists].concat();
     assert_eq!(read(&file(&records)), Ok(2));
     let generations = b"number,generation\n0,3864527110236418011\n".into();
-    vec![file(&records), records.join(FRAME_END), pieces.join(FRAME_END), generations]
+    vec![file(&records), records.join(&END), pieces.join(&END), generations]
 }
 
 fn run(input: &[u8]) {
     Generations::default().add(&String::from_utf8_lossy(input)).ok();
-    let records = Vec::from_iter(split(input).map(Vec::from));
-    for bytes in [input.into(), file(&records), file(&mailbox(split(input)))] {
+    let parts = || input.split(|byte| *byte == END);
+    let records = Vec::from_iter(parts().map(Vec::from));
+    for bytes in [input.into(), file(&records), file(&mailbox(parts()))] {
         let read = read(&bytes);
         assert!(matches!(
             read,
@@ -84,4 +89,16 @@ fn file(records: &[Vec<u8>]) -> Vec<u8> {
         file.extend(record);
     }
     file
+}
+
+#[test]
+fn no_changed_byte_and_no_cut_fails_in_any_other_way() {
+    for seed in seeds() {
+        for at in 0..seed.len() {
+            run(&seed[..at]);
+            for byte in [0, 0xff, seed[at].wrapping_add(1)] {
+                run(&[&seed[..at], &[byte], &seed[at + 1..]].concat());
+            }
+        }
+    }
 }

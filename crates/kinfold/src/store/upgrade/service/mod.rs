@@ -7,7 +7,7 @@
 //! | `generations.rs` | The generations, as `psql` prints them |
 
 mod backup;
-#[cfg(feature = "fuzzing")]
+#[cfg(any(test, feature = "fuzzing"))]
 pub(in crate::store) mod fuzzing;
 mod generations;
 mod partition;
