@@ -13,7 +13,7 @@ Killed after 3 s of CPU, 19 or 20 of 20 wakes began again from nothing, and the 
 | Trust the founder's mark, and plan only what it does not cover. | A mark names positions. Only a hash accounts for a value, and a mark may have passed over writes. |
 | **Store a look that writes nothing.** | Chosen. It is two cuts and a place, and serves the audit too. |
 
-A key that is not accounted for lowers the cut to below one of its writes. That is usually near the end of a log. At worst the cut is empty, and the pass is as long as before, though it commits what it copies.
+A key that is not accounted for lowers the cut to below one of its writes. That is usually near the end of a log. With over 32,768 keys beyond the cut, the pass plans all in one flush as before, though it commits what it copies.
 New saves and receipts in the former journal only add keys beyond the cut, so a thief who goes on saving cannot make the look start again. A commit or a repair in either journal does.
 `succeed` and `abandon --former` still look at every key afresh. The review of the copies already had a stored place, and now takes one page in each flush.
 

@@ -3,6 +3,7 @@
 use super::*;
 use crate::ids::{decode, encode};
 use crate::journal::Check;
+use crate::node::owner::values::body::{Mutation, Value};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::statement::Body;
 use crate::{Head, Lane, Scope};
@@ -97,6 +98,32 @@ fn another_device_cancels_a_thiefs_compaction_of_a_live_value() -> Result<()> {
     assert!(!stage.waits()?);
     stage.pass_weeks(14)?;
     assert_eq!(stage.photo()?, PHOTO);
+    Ok(())
+}
+
+#[test]
+fn a_compaction_is_cancelled_if_it_names_a_list_without_the_photo_that_only_it_hides() -> Result<()>
+{
+    for names_photo in [false, true] {
+        let (mut stage, photo) = Stage::with_photo()?;
+        let (key, id) = ("photo".into(), stage.story.journal);
+        let note = stage.node(TABLET).put(&key, b"note")?;
+        stage.rounds(3)?;
+        // It does not carry the note's list on.
+        stage.node(OWNER).with(id, |node, journal| {
+            let (value, imprint) = (Value::Whole(b"edit"), node.env.imprint(0));
+            let plain = Mutation::encode(&key, value, imprint, Some(&Vec::new()));
+            node.owner().write_fact(journal, Lane::Main, false, &plain, vec![note], 0)
+        })?;
+        stage.rounds(3)?;
+        let named = [note].into_iter().chain(names_photo.then_some(photo));
+        let logs = named.map(|it| (it, vec![Span { first: it.seq, count: 1 }])).collect();
+        stage.propose_as_thief(Change::Compact(Compaction { terms: Compaction::UNASKED, logs }))?;
+        assert!(stage.waits()?);
+        stage.wake(&[OWNER, RELAY])?;
+        stage.wake_guardians()?;
+        assert_eq!(stage.waits()?, names_photo);
+    }
     Ok(())
 }
 

@@ -16,6 +16,9 @@ use crate::node::owner::values::index::RESERVED;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{Hash, Key, Result, Scope};
 
+/// If more keys than this are beyond the cut, a pass plans all, which it holds only a page at a time.
+const BEYOND_KEYS_MAX: usize = 8 * PAGE_KEYS;
+
 #[derive(Serialize, Deserialize)]
 struct Look {
     /// A digest of all that can take back what it has found: a repair, a commit, and what makes orphans.
@@ -70,8 +73,10 @@ impl Owner<'_> {
         };
         let mut reader = super::reader_of(former, self.env, &mut pass.reading);
         // No cut has the writes that are parked behind damage.
-        if reader.parked_puts(former, None, 1)?.is_empty() {
-            pass.only = Some(reader.keys_beyond(former, &look.accounted)?);
+        if reader.parked_puts(former, None, 1)?.is_empty()
+            && let Some(keys) = reader.keys_beyond(former, &look.accounted)?
+        {
+            pass.only = Some(keys);
             pass.relied.join(&look.relied);
         }
         Ok(())
@@ -95,14 +100,17 @@ impl Owner<'_> {
         Ok(live.places().filter(|it| !journal.epoch.has_device(journal.seat_at(*it))).collect())
     }
 
-    fn keys_beyond(&mut self, journal: &Journal, cut: &Cut) -> Result<BTreeSet<Key>> {
+    fn keys_beyond(&mut self, journal: &Journal, cut: &Cut) -> Result<Option<BTreeSet<Key>>> {
         let mut keys = BTreeSet::new();
         for Place { branch, seq: last } in journal.root.local.indexed.places() {
             for seq in cut.get(branch).max(journal.root.branches[branch].start) + 1..=last {
                 keys.extend(self.any_key_at(journal, Place { branch, seq })?);
+                if keys.len() > BEYOND_KEYS_MAX {
+                    return Ok(None);
+                }
             }
         }
-        Ok(keys)
+        Ok(Some(keys))
     }
 }
 
