@@ -31,3 +31,18 @@ The library's folder is `store/upgrade/`, so the store's fields stay private.
 `tests/node/shape.rs` fails on a module, function or message elsewhere that is about an earlier release. It goes by words, so it misses one that names no release.
 It lists the nine that stay. It allows comments on variants and fields, since signed bytes never change, and within functions, such as on a tip that 0.7.0 has lowered.
 The vault's file also keeps its few tests of the format's number where it is read.
+
+## Rules for what earlier releases wrote
+
+Signed facts and statements never change, so these rules stay.
+
+| An earlier release | So today |
+| --- | --- |
+| 0.5.0 ended a save before the author's clock. | Such a save shows no time. |
+| 0.6.0 ended a save after the clock, so it dismisses nothing (R5). | An upgraded device saves a delete that dismisses the orphans behind such a save, and replaces nothing else. That delete counts only in a view which has the old save. |
+| 0.7.0 listed what a save dismisses as logs and last positions, with no sitting. | Such a list dismisses only saves that have no sitting. Today's lists name those saves without one too. |
+| A repair of 0.7.0 saved copies of facts. Each ends with the head of its original. | Whatever replaces the original replaces the copy. Of several copies, reads show only the latest. |
+| A data folder of 0.6.0 or 0.5.0 does not say what its last change signed (R13). | If it is put back, it keeps the closings before the vault's last one, unless it lacks a fact that the vault vouches for. |
+| No closing promised a handover. | Guardians do not wait for the handovers of such a deal. A chain with no later deal is still exported as version 3. |
+| No phone noted a journal's [home](../docs/protocol/sync.md#a-journals-home). | An upgraded phone guesses it from its tokens, or else from its list. If no device has used those mailboxes, its wake fails with `NotHome`, until one has or a token names the home. If that outlasts the owner's next wake on 0.8.0, a new invitation mends it. |
+| No mailbox noted who had used it. | Until a device asks, it counts for nothing unless it is one of the guessed mailboxes. If it is, the wake succeeds, but reports it as `NotHome` and not as level. A [look-up](../docs/signing-in.md#the-keys) counts no such mailbox as current until a device has synced with it. |
