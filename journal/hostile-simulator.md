@@ -3,7 +3,7 @@
 ## Problem
 
 The node's own tests try one fault at a time on links that deliver at once. The promises are about
-faults in combination, on links that die without a word. The manual page is `docs/simulator.md`.
+faults in combination, on links that die without a word. Its page is `crates/kinfold-fleet/simulator.md`.
 
 ## Decisions
 

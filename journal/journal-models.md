@@ -61,7 +61,7 @@ In every state:
 | Settle a base without receipts (R11) | a second recovery loses it |
 
 Those tests put each trap in around the journal. Seven more were once edited into its source, and each
-failed the small bounds: the five [planted bugs](../docs/simulator.md#planted-bugs) that change what it
+failed the small bounds: the five [planted bugs](../crates/kinfold-fleet/simulator.md#planted-bugs) that change what it
 keeps or counts, a take-over with two closings, and a base that leaves out a removed device.
 
 The model found nothing wrong in the code. Its one counterexample was its own: it merged two orders of a

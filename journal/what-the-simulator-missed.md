@@ -1,7 +1,7 @@
 # What the simulator missed
 
 21,000 fresh hostile seeds were clean on 6a26ea1, which failed about 200 cases on the real programs. A model added what follows.
-[docs/simulator.md](../docs/simulator.md) describes it as it is now.
+[simulator.md](../crates/kinfold-fleet/simulator.md) describes it as it is now.
 
 | It lacked | It now has | Planted bugs that show it |
 | --- | --- | --- |
