@@ -1,7 +1,7 @@
 //! The CPU of all servers together, for a returning guardian and for a save.
 //!
-//! They are two relays of one core each. With the path of the `kinfold` program they are a service of one cell and
-//! three relays.
+//! They are two relays of one core each. With the path of the `kinfold` program they are a service with three
+//! relays for each cell.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ use super::servers::{Program, Servers};
 use crate::size::size;
 
 pub const RETURNERS: usize = size(1_500, 5);
-const RETURNERS_AT_ONCE: usize = 8;
+const CELL_RETURNERS_AT_ONCE: usize = 8;
 /// So many of each band's guardians find the servers' files in the kernel's cache, and the others do not.
 const WARM_GUARDIANS: usize = 4;
 const EVICT_EVERY: Duration = Duration::from_secs(2);
@@ -37,13 +37,14 @@ impl Bench {
         let (mut servers, mut bands) =
             self.prepare(program, count / GUARDIANS, |relay, bands| self.fall_behind(relay, bands));
         let mailboxes = servers.contacts().len();
+        let at_once = CELL_RETURNERS_AT_ONCE * program.map_or(1, |(_, cells)| cells);
         let mut storm = |guardians: Range<usize>, name| {
             let of_each = |guardian| {
                 in_parallel(&mut bands, |it| (Duration::ZERO, fetch(it, guardian, mailboxes)))
             };
             let wakes = Vec::from_iter(guardians.flat_map(of_each));
             let (count, before) = (wakes.len(), servers.used());
-            self.play(&servers, wakes, RETURNERS_AT_ONCE * mailboxes);
+            self.play(&servers, wakes, at_once * mailboxes);
             servers.used().print(&before, count, name);
         };
         storm(0..WARM_GUARDIANS, "guardian");

@@ -4,8 +4,8 @@
 //!     cargo bench -p kinfold --bench relay -- cores [CORES]
 //!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
 //!     cargo bench -p kinfold --bench relay -- slow [PHONES]
-//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM]]
-//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM]]
+//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM [CELLS]]]
+//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [CELLS]]]
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!     cargo bench -p kinfold --bench relay -- backup [MAILBOXES [FACTS_IN_EACH]]
@@ -112,7 +112,8 @@ fn main() {
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");
     pin(&cores[RELAY_CORES_MAX..]);
     let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
-    let program = arguments.get(2).map(Path::new);
+    let program =
+        arguments.get(2).map(|path| (Path::new(path), arguments.get(3).map_or(1, number)));
     match arguments.first().map(String::as_str) {
         Some("overload") => bench.overload(arguments[1..].iter().map(number)),
         Some("cores") => bench.one_storm(count_or(1)),

@@ -11,8 +11,8 @@ use super::load::below;
 use super::sites::Sites;
 use super::{Bench, RELAY_CORES_MAX, Server};
 
-/// The `kinfold` program that runs a service.
-pub type Program<'a> = Option<&'a Path>;
+/// The `kinfold` program that runs a service, and how many cells that has.
+pub type Program<'a> = Option<(&'a Path, usize)>;
 
 pub enum Servers {
     Folders(Vec<Server>),
@@ -33,14 +33,14 @@ pub struct Used {
 impl Servers {
     /// With the `kinfold` program it is a service. A relative path starts from the workspace.
     pub fn start(bench: &Bench, program: Program) -> Self {
-        let Some(program) = program else {
+        let Some((program, cells)) = program else {
             let start = |name| bench.start_in(bench.home.join(name), true, 1);
             return Self::Folders(["first", "second"].map(start).into());
         };
         // Under root, 0.9.0 runs its databases as another user.
         set_permissions(&bench.home, Permissions::from_mode(0o711)).unwrap();
         let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
-        let start = || Sites::start(program, bench.home.join("service"));
+        let start = || Sites::start(program, bench.home.join("service"), cells);
         Self::Service(bench.on_cores(RELAY_CORES_MAX, start))
     }
 

@@ -1,6 +1,6 @@
-//! A service of one cell, which the program under test runs with its own `fleet sites`.
+//! A service with three relays for each cell, which the program under test runs with its own `fleet sites`.
 //!
-//! So it can be that of another release. Up to 0.9.0 it keeps its cell in PostgreSQL, and needs that release's parts on PATH.
+//! So it can be that of another release. Up to 0.9.0 it keeps its cells in PostgreSQL, and needs that release's parts on PATH.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -22,19 +22,21 @@ const POLL: Duration = Duration::from_millis(200);
 pub struct Sites {
     program: PathBuf,
     dir: PathBuf,
+    cells: usize,
     launcher: Child,
     contact: Contact,
 }
 
 impl Sites {
-    pub fn start(program: PathBuf, dir: PathBuf) -> Self {
+    pub fn start(program: PathBuf, dir: PathBuf, cells: usize) -> Self {
         let mut command = Command::new(&program);
         command.args(["fleet", "sites", "--until-stdin-ends"]).arg(&dir);
+        command.args(["--cells", &cells.to_string(), "--relays", &(SITES * cells).to_string()]);
         let mut launcher = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let ready = BufReader::new(launcher.stdout.take().unwrap()).lines().next();
         let contact = ready.expect("the service did not start").unwrap().parse().unwrap();
-        let sites = Self { program, dir, launcher, contact };
-        for relay in 0..SITES {
+        let sites = Self { program, dir, cells, launcher, contact };
+        for relay in 0..SITES * cells {
             let mut settings = sites.settings(relay);
             settings.remove("bucket");
             settings.insert("cache_bytes".into(), CACHE_BYTES.into());
@@ -55,7 +57,9 @@ impl Sites {
         while relays.iter().any(|relay| Path::new(&format!("/proc/{relay}")).exists()) {
             std::thread::sleep(POLL);
         }
-        self.primary().into_iter().for_each(|site| self.checkpoint(site));
+        for (cell, status) in self.database_statuses().iter().enumerate() {
+            status["primary"].as_str().into_iter().for_each(|site| self.checkpoint(cell, site));
+        }
         self.await_whole();
     }
 
@@ -71,9 +75,9 @@ impl Sites {
         assert!(command.status().unwrap().success());
     }
 
-    /// The site of the primary, if the cell is in PostgreSQL.
+    /// The site of the first cell's primary, if that is in PostgreSQL.
     pub fn primary(&self) -> Option<usize> {
-        let site = self.database_status()?["primary"].as_str()?.bytes().next()?;
+        let site = self.database_statuses().first()?["primary"].as_str()?.bytes().next()?;
         Some(usize::from(site - b'a'))
     }
 
@@ -83,8 +87,8 @@ impl Sites {
             let copies = cell["copies"].as_array().into_iter().flatten();
             copies.filter(|copy| copy["behind_bytes"].is_number()).count() >= SITES - 1
         };
-        while !(0..SITES).all(|relay| self.is_healthy(relay))
-            || !self.database_status().is_none_or(has_standbys)
+        while !(0..SITES * self.cells).all(|relay| self.is_healthy(relay))
+            || !self.database_statuses().into_iter().all(has_standbys)
         {
             std::thread::sleep(POLL);
         }
@@ -119,17 +123,20 @@ impl Sites {
         ask().unwrap_or(false)
     }
 
-    fn database_status(&self) -> Option<Value> {
-        self.settings(0).get("service")?;
+    /// One for each cell that is in PostgreSQL.
+    fn database_statuses(&self) -> Vec<Value> {
+        if !self.settings(0).contains_key("service") {
+            return Vec::new();
+        }
         let mut command = Command::new(&self.program);
         command.args(["--json", "service", "status", "--config"]).arg(self.settings_file(0));
         let status: Value =
             serde_json::from_slice(&command.output().unwrap().stdout).unwrap_or_default();
-        Some(status["cells"][0].clone())
+        (0..self.cells).map(|cell| status["cells"][cell].clone()).collect()
     }
 
-    fn checkpoint(&self, site: usize) {
-        let path = self.dir.join(format!("cell0-{}/patroni.yml", ["a", "b", "c"][site]));
+    fn checkpoint(&self, cell: usize, site: &str) {
+        let path = self.dir.join(format!("cell{cell}-{site}/patroni.yml"));
         let patroni: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
         let text = |path: &str| patroni["postgresql"].pointer(path).unwrap().as_str().unwrap();
         let mut psql = Command::new("psql");
