@@ -16,12 +16,13 @@ struct Mailbox {
     folder: TempDir,
     depot: FileDepot,
     rows: Rows,
+    puts: u64,
 }
 
 impl Mailbox {
     fn new() -> Self {
         let folder = tempdir().unwrap();
-        Self { depot: FileDepot::open(folder.path()).unwrap(), folder, rows: Rows::new() }
+        Self { depot: FileDepot::open(folder.path()).unwrap(), folder, rows: Rows::new(), puts: 0 }
     }
 
     fn open(&self) -> Box<dyn Store> {
@@ -30,7 +31,8 @@ impl Mailbox {
 
     /// One visit, which commits one row.
     fn put(&mut self, key: Vec<u8>, bytes: usize) {
-        let (mut store, value) = (self.open(), pattern(self.rows.len() as u64, bytes));
+        self.puts += 1;
+        let (mut store, value) = (self.open(), pattern(self.puts, bytes));
         store.put(&key, &value).and_then(|()| store.commit()).unwrap();
         self.rows.insert(key, value);
     }
@@ -38,6 +40,16 @@ impl Mailbox {
     fn file_bytes(&self) -> u64 {
         self.depot.sync().unwrap();
         fs::read_dir(self.folder.path()).unwrap().map(|it| length(&it.unwrap().path())).sum()
+    }
+
+    /// How much has ever been written to the log.
+    fn log_end(&self) -> u64 {
+        self.depot.sync().unwrap();
+        let end = |entry: fs::DirEntry| {
+            let start = u64::from_str_radix(entry.file_name().to_str()?.strip_prefix("log-")?, 16);
+            Some(start.unwrap() + length(&entry.path()))
+        };
+        fs::read_dir(self.folder.path()).unwrap().flatten().filter_map(end).max().unwrap()
     }
 
     fn assert_whole_after_a_restart(self) {
@@ -116,4 +128,22 @@ fn a_transfer_that_goes_to_and_fro_between_logs_reads_each_leaf_once_and_keeps_f
     }
     let read_bytes = read_bytes() - before;
     assert!(read_bytes < 1_300_000, "{read_bytes}");
+}
+
+#[test]
+fn cleaning_does_not_move_old_facts_again_and_again() {
+    let mut mailbox = Mailbox::new();
+    let mut moved_bytes = 0;
+    for position in 0..800 {
+        mailbox.put(run(0, position), 40_000);
+        (0..4).for_each(|_| mailbox.put(statement(0, 0), 25_000));
+        if position % 4 == 0 {
+            let end = mailbox.log_end();
+            mailbox.depot.tidy().unwrap();
+            moved_bytes += mailbox.log_end() - end;
+            assert!(mailbox.file_bytes() < mailbox.depot.held_bytes() * 3 / 2 + (6 << 20));
+        }
+    }
+    assert!(moved_bytes < mailbox.depot.held_bytes() * 3 / 2, "{moved_bytes}");
+    mailbox.assert_whole_after_a_restart();
 }

@@ -1,6 +1,7 @@
 //! Giving room back: moving what still counts out of the emptiest segments, and deleting them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kinfold_core::{DiskError, Losses};
 
@@ -13,6 +14,9 @@ use crate::store::blocks::readable;
 
 /// One cleaning moves about this much at most.
 const MOVED_BYTES_FULL: u64 = 32 << 20;
+/// Once the files are too large, cleanings go on until they have freed this many segments more. What they move then
+/// fills segments of its own. Among new records, most of which soon die, it would be moved again and again.
+const FURTHER_SEGMENTS: u64 = 16;
 /// A start reads this many times the snapshot's length of the log at most, or [`REPLAY_BYTES_MIN`].
 const REPLAY_SNAPSHOTS: u64 = 16;
 const REPLAY_BYTES_MIN: u64 = 64 << 20;
@@ -58,7 +62,11 @@ impl Shared {
             all.retain(|segment| segment.end() <= saved.start);
         }
         let bytes: u64 = all.iter().map(|segment| segment.dead_bytes()).sum();
-        let mut excess = bytes.saturating_sub(self.log.live_bytes() / 2 + 2 * SEGMENT_BYTES_MIN);
+        let bytes_max = self.log.live_bytes() / 2 + 2 * SEGMENT_BYTES_MIN;
+        let mut excess = bytes.saturating_sub(bytes_max);
+        let further = (FURTHER_SEGMENTS * self.log.full_bytes()).min(bytes_max / 2);
+        let is_begun = excess > 0 || self.is_cleaning.load(Relaxed);
+        let mut wanted = if is_begun { bytes.saturating_sub(bytes_max - further) } else { 0 };
         let mut moved_bytes_full = MOVED_BYTES_FULL;
         if self.log.reserve.is_spent() {
             // All that is dead should go, and there is room to move one segment's pieces at most.
@@ -66,14 +74,17 @@ impl Shared {
             (excess, moved_bytes_full) = (bytes, 1);
         }
         all.sort_by_cached_key(|it| it.live_bytes() * 1024 / it.bytes().max(1));
-        let mut moved = 0;
+        let (mut moved, mut goes_on) = (0, false);
         let is_needed = |segment: &Arc<Segment>| {
-            let is_needed = excess > 0 && moved < moved_bytes_full;
-            excess = excess.saturating_sub(segment.dead_bytes());
+            let is_cheap = segment.live_bytes() <= segment.dead_bytes();
+            let is_needed = excess > 0 || (wanted > 0 && is_cheap);
+            goes_on = is_needed && moved >= moved_bytes_full;
+            [excess, wanted] = [excess, wanted].map(|it| it.saturating_sub(segment.dead_bytes()));
             moved += segment.live_bytes();
-            is_needed
+            is_needed && !goes_on
         };
         let emptiest = Vec::from_iter(all.into_iter().take_while(is_needed));
+        self.is_cleaning.store(goes_on, Relaxed);
         if emptiest.iter().any(|segment| segment.end() == self.log.end()) {
             self.log.close_last();
         }

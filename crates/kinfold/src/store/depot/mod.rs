@@ -35,7 +35,7 @@ mod stopped;
 
 use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use kinfold_core::layout::Partition;
@@ -76,6 +76,8 @@ struct Shared {
     sums: Vec<AtomicU64>,
     losses: Mutex<Losses>,
     purge: Mutex<Purge>,
+    /// Whether the last cleaning has left work for the next.
+    is_cleaning: AtomicBool,
 }
 
 impl FileDepot {
@@ -115,11 +117,21 @@ impl FileDepot {
                 (salt, shards, saved)
             }
         };
-        let (purge, (held_bytes, mailbox_count)) =
+        let (purge, (held_bytes, mailbox_count, is_cleaning)) =
             (Purge::open(&log.folder)?.into(), Default::default());
         let sums = Partition::all().map(|_| AtomicU64::default()).collect();
         let losses = Losses { has_unnamed, ..Losses::default() }.into();
-        let shared = Shared { shards, log, salt, held_bytes, mailbox_count, sums, losses, purge };
+        let shared = Shared {
+            shards,
+            log,
+            salt,
+            held_bytes,
+            mailbox_count,
+            sums,
+            losses,
+            purge,
+            is_cleaning,
+        };
         let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
         saved.is_spoilt = has_unnamed || lost > 0;
         let headroom = headroom::Headroom::of(shared.log.folder.path());
