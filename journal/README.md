@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code of its day.
 [bugs/](bugs/) has the cause of each bug, and [changed-checks/](changed-checks/) says why each changed test is as strict as before.
+[corner-cases/](corner-cases/README.md) has the exceptions and tests of each rule of the protocol.
 Each `.patch` is a design that lost its trial, and an entry names it.
 Numbers such as P26, K4 and L8 are from working lists of promises, known bugs and suspicions, which are not in this repository. The known bugs were numbered afresh for 0.9.0.
 
