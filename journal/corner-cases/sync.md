@@ -117,7 +117,7 @@ Orphans do not count once their base is held. The mailbox keeps all later facts 
 
 | A mailbox stops being current when | It learns that |
 | --- | --- |
-| Its relay has been down or paused. No relay of a service knows whether all the others were down. So if the journal has another mailbox too, a service always counts as having been down. | By itself |
+| Its relay has been down or paused. In a cell, [that opens no gap](slip.md#gaps). | By itself |
 | It has missed acknowledged facts, beyond those that `Forgotten` names | From a phone, which says `Outdated` before it gives them. A head below a forgotten one may be a fork, so `Forgotten` names it too until the refill tells. |
 | Its relay ran 0.6.0 or earlier, which could lose confirmed uploads | By itself |
 | It was lost: wiped, forgotten, or new to an old journal | From the phone that gives it the genesis, in the same way |
@@ -149,8 +149,8 @@ from the first member that has seen a later version.
 It also draws one when it first stores something after its relay has started. So a disk that was put back never gives out the same stamp twice.
 A phone keeps each mailbox's last stamp, and brings it with its next question. The mailbox counts as lost if:
 
-- its store has a new generation, as after a restore or a forced failover,
-- a member brings a later version than it has, or on a lone relay than it has given that member, or a generation that it does not know of, or
+- its store has a new generation, as after a restore,
+- a member brings a later version than it has, or than it has given that member, or a generation that it does not know of, or
 - it lacks a commit or a pending fact that it has shown or confirmed to a member. The phone keeps those heads with the stamp, and names them before it gives the facts again.
 
 It remembers how far each earlier generation got, so a restart costs no refill, and one refill serves all phones. To spare its flash, a phone stores a new stamp only with its next other write.
