@@ -13,6 +13,7 @@ Keeping both would have meant two kinds of store in every path of the relay, so 
 | CPU ms of all servers for a returning guardian | 26.4, 24.9, 23.0 | 19.9, 18.3, 17.8 | [Timed in turns](what-a-cell-costs.md), before any tuning |
 | For a save, at 1,389 a second | 1.05, 1.09, 0.97 | 1.17, 1.09, 1.02 | The same |
 | Pause when a site dies | 20 to 28 s | 20 ms | Separate runs: [the first](rounds.md), [the second](auditing-cells.md) |
+| The same, by `relay -- pauses` | 20.5 s | 30 ms | One run each on a busy machine, with a development build for the twins |
 
 The rows of `docs/known-issues.md` on missed speed targets were measured on PostgreSQL, and went with it: the storm and the peak of 2 million people, the hour without a site, and four cells against one.
 That does not show that twins meet those targets. `docs/figures.md` still has the old figures.

@@ -137,7 +137,7 @@ impl Haul<'_> {
         listed.retain(|name| !ledger.has(name));
         // Every copy of the store follows the commit that ends an identity, so it does not matter whose they are.
         let has_ended = self.look(|journal, _, _| Ok(journal.epoch.has_ended()))?;
-        if has_ended { self.erase(&listed) } else { self.condemn(listed) }?;
+        if has_ended { self.erase_all(&listed) } else { self.condemn(listed) }?;
         chore.lists = false;
         Ok(())
     }

@@ -156,8 +156,16 @@ impl Haul<'_> {
         Ok(())
     }
 
+    /// Deletes these objects and every warrant, since an earlier try may have failed between the two.
+    pub(super) fn erase_all(&self, strays: &[ObjectName]) -> Result<(), Halt> {
+        if !strays.is_empty() {
+            self.bucket.delete(self.id, strays)?;
+        }
+        Ok(self.bucket.withdraw(&self.bucket.warrants(Some(self.id))?)?)
+    }
+
     /// Deletes these objects, and their warrants.
-    pub(super) fn erase(&self, strays: &[ObjectName]) -> Result<(), Halt> {
+    fn erase(&self, strays: &[ObjectName]) -> Result<(), Halt> {
         if !strays.is_empty() {
             self.bucket.delete(self.id, strays)?;
             let mut warrants = self.bucket.warrants(Some(self.id))?;

@@ -619,6 +619,15 @@ fn a_deletion_takes_an_object_that_has_no_note() {
 }
 
 #[test]
+fn a_deletion_takes_a_warrant_whose_object_has_gone_already() {
+    let (mut world, bucket) = with_photos(1);
+    delete_within_two_days(&mut world);
+    bucket.condemn(world.journal, &[[1; 8]]).unwrap();
+    pass_days(&mut world, 2, &ROSTER);
+    assert!(bucket.state().objects.is_empty() && bucket.state().warrants.is_empty());
+}
+
+#[test]
 fn a_deletion_takes_the_objects_that_a_lost_disk_has_written() {
     let (mut world, bucket) = with_photos(1);
     world.peers[RELAY].bucket = Some(bucket.of_store(1));
