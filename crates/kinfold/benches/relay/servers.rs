@@ -91,11 +91,17 @@ impl Used {
         let each_ms = |(now_s, before_s): (&f64, &f64)| (now_s - before_s) * 1e3 / count as f64;
         let relays = each_ms((&self.relays_s, &before.relays_s));
         let copies = Vec::from_iter(self.copies_s.iter().zip(&before.copies_s).map(each_ms));
+        // A service's writes are not counted.
+        let writes = (self.commits > 0).then(|| {
+            format!(
+                "{} bytes written, {:.2} commits, ",
+                (self.written_bytes - before.written_bytes) / count as u64,
+                (self.commits - before.commits) as f64 / count as f64,
+            )
+        });
         println!(
-            "{thing}: relays {relays:.3} ms, databases {copies:.3?} ms, {} bytes written, {:.2} commits, \
-             {thing}_ms={:.3}",
-            (self.written_bytes - before.written_bytes) / count as u64,
-            (self.commits - before.commits) as f64 / count as f64,
+            "{thing}: relays {relays:.3} ms, databases {copies:.3?} ms, {}{thing}_ms={:.3}",
+            writes.unwrap_or_default(),
             relays + copies.iter().sum::<f64>(),
         );
     }
