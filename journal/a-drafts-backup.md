@@ -28,6 +28,26 @@ So a backup notes the last fact of each branch, and reads each key as of those. 
 
 The design had backups of only what has changed. They are not built: a restore would have to know that it has the last of a chain of files, and a whole backup is cheap.
 
+## What a backup may replace
+
+At first, any backup under the same key. So a new phone's first backup replaced the only copy with an empty one, and so did the same phone after it had lost its data folder.
+
+| Option | Why, or why not |
+| --- | --- |
+| Refuse an empty backup | The new phone saves one setting first. |
+| Name the journal in the file | A draft that has lost its saves is still that journal. |
+| The phone remembers the files that it made | A list without end, and a write on a disk that may be full. |
+| **Chosen:** the file names its journal's tips, and the phone must hold them | One rule for all of those. A restore notes which tips stand for that very file, so a newer file of the old phone stays. |
+
+Two phones that write one path at the same moment are not told apart, and neither are two copies that a cloud service merges.
+
+## A full draft
+
+The backup of a draft at 1,999,971 of 2,000,000 bytes could not be restored under that quota. Each large value had to fit with 2 KiB to spare, which guards against chunks written in vain, and a restore has none.
+Also, a large value names the note before it as a parent, for 64 bytes: with all small values first it still did not fit.
+So a restore checks only each fact, and saves all large values first.
+Positions may still take a few more bytes than they did. A higher `journal_bytes_max` then helps.
+
 ## The key
 
 It has 32 bits of checksum, so a typo is told from a wrong key, and a key is found inside a pasted note. Trying each single change also names the group with the typo.

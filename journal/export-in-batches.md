@@ -26,5 +26,8 @@ Development builds, at a load of 35 to 60 on 32 cores, in turns with the copy:
 The second step was a surprise. In a process with threads, Linux waits about 25 ms each time that it doubles that table.
 The kernel's time is now the copy's. The other 0.11 s decrypt the values.
 
+**Room.** A batch lies beside all the files that it replaces, so 7.6 MiB could not be exported over themselves on a disk of 10 MiB.
+A value that fails is now tried once more after its batch has ended. An export that fails also writes its index.
+
 **Memory.** A key's history is read a page at a time. What is set aside goes to a spool, from which both the index and the report are streamed.
 What still grows is one inode for each file.

@@ -63,6 +63,7 @@ async def lose_draft(folder: Path, draft: Phone) -> Phone:
     await draft.shutdown()
     phone = await open_phone(folder, "Ada")
     assert (await phone.restore(key.lower().replace("-", " "), file)).values == 1
+    assert (await phone.backup(key, file)).values == 1
     return phone
 
 

@@ -46,6 +46,8 @@ pub fn text(path: &Path) -> Result<String> {
 pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
     let parse = |text: &str| text.parse().map_err(|error| Kind::Invalid.because(error));
     match words {
+        // A backup key does not begin as other tokens do, so only parsing tells it from a missing file.
+        [word] if !Path::new(word).exists() && parse(word).is_ok() => parse(word),
         [word] if names_file(word) => parse(&text(Path::new(word))?).about(word),
         _ => parse(&words.join(" ")),
     }

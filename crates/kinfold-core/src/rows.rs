@@ -208,6 +208,8 @@ pub(crate) enum Table {
     TwinDigest = 140,
     /// On a device, by deal: the guardians that it had no fresh seal key from, if any.
     PassedOver = 160,
+    /// On a device: the salt of the backup that its draft was made from, and the tips that this made.
+    RestoredFrom = 161,
 }
 
 /// All keys but those of a device's index fit in place.

@@ -38,7 +38,8 @@ pub fn sign_with_backup_key(key: String, claims: String) -> Result<String> {
 #[uniffi::export(async_runtime = "tokio")]
 impl Phone {
     /// Writes each key's preferred value to the file at `path`, encrypted under `key`. The file appears
-    /// whole or not at all, and replaces only a backup under the same key. Keep it off this phone.
+    /// whole or not at all, and replaces only a backup under the same key whose saves this phone holds
+    /// or has restored. Otherwise this throws `Refused`. Keep it off this phone.
     pub async fn backup(&self, key: String, path: String) -> Result<BackupSummary> {
         Ok(self.0.backup(&parse(&key)?, path.as_ref()).await?)
     }

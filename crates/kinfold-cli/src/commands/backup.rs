@@ -15,7 +15,7 @@ use crate::output::{Report, counted, when};
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// The file to write. It replaces only a backup under the same key
+    /// The file to write. It replaces only a backup that has no saves which this phone lacks
     file: PathBuf,
     /// The key of your earlier backups: the text, a file, or - for standard input [default: print a new one]
     key: Vec<String>,
@@ -32,9 +32,8 @@ impl Backup {
         if is_new && path.try_exists().at(path)? {
             return Err(Kind::Refused.because("it exists: give its key, or name another")).at(path);
         }
-        kinfold::check_backup_path(&key, path)?;
         let mut phone = globals.phone()?;
-        phone.begin_backup(key.clone())?;
+        phone.begin_backup(key.clone(), kinfold::read_backup_start(path)?.into())?;
         crate::destination::write_file(&kinfold::follow_links(path).at(path)?, |file| {
             while let Some(piece) = phone.backup_piece()? {
                 file.write_all(&piece).at(path)?;

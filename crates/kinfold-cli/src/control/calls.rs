@@ -112,8 +112,8 @@ calls! { session, phone;
     answer(journal: JournalId, id: Hash, yes: bool) -> () = phone.answer(journal, id, yes);
     object(id: Hash) -> () = phone.object(id);
 
-    begin_backup(key: BackupKey) -> () =
-        async { phone.begin_backup(&key).await.map(|it| session.backup = Some(it)) };
+    begin_backup(key: BackupKey, replaced: ByteBuf) -> () =
+        async { phone.begin_backup(&key, &replaced).await.map(|it| session.backup = Some(it)) };
     backup_piece() -> Option<ByteBuf> =
         async { begun(session.backup.as_mut())?.next_piece().await.map(|it| it.map(ByteBuf::from)) };
     backup_summary() -> BackupSummary = async { begun(session.backup.as_ref())?.summary() };

@@ -133,24 +133,21 @@ impl Destination {
         fact: FactId,
         mut fill: impl FnMut(&mut dyn Write) -> Result<()>,
     ) -> Result<bool> {
-        let placed = self.place(key, path, fact)?;
-        let mut is_gone = false;
-        let mut fill =
-            |file: &mut File| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
-        let written = match unnamed(&placed.folder)? {
-            Some(mut file) => fill(&mut file).and_then(|()| self.add_to_batch(file, placed)),
-            None => self.write_at_once(placed, &mut fill),
-        };
-        match written {
-            Err(_) if is_gone => self.unreadable.push(key.name.clone()),
+        let is_written = match self.try_write(key, path, fact, &mut fill) {
+            // Until a batch ends, it takes room beside all the files that it replaces.
+            Err(_) if !self.batch.is_empty() => {
+                self.end_batch()?;
+                self.try_write(key, path, fact, &mut fill)?
+            }
             written => written?,
-        }
+        };
+        self.unreadable.extend((!is_written).then(|| key.name.clone()));
         if self.batch.len() + self.folders.len() >= self.batch_files_max
             || self.batch_bytes >= BATCH_BYTES_FULL
         {
             self.end_batch()?;
         }
-        Ok(!is_gone)
+        Ok(is_written)
     }
 
     /// The keys of the values that could not be read.
@@ -161,14 +158,36 @@ impl Destination {
     /// Returns what was set aside, once that is in the index and all files would outlast a power cut.
     pub fn finish(mut self) -> Result<AsideList> {
         self.end_batch()?;
+        self.write_index()
+    }
+
+    fn write_index(&mut self) -> Result<AsideList> {
+        let mut aside = self.aside.take().expect("it is written once");
         self.unsynced.sync()?;
-        let mut aside = self.aside.take().expect("only this takes it");
         if !aside.is_empty() {
             let folder = self.aside_folder()?;
             let is_earlier = |it: Metadata| !self.taken.contains(&inode(&it));
             aside.write_index(&folder, |path| self.root.metadata(path).is_ok_and(is_earlier))?;
         }
         Ok(aside)
+    }
+
+    fn try_write(
+        &mut self,
+        key: &Key,
+        path: Result<&str, Why>,
+        fact: FactId,
+        fill: &mut dyn FnMut(&mut dyn Write) -> Result<()>,
+    ) -> Result<bool> {
+        let placed = self.place(key, path, fact)?;
+        let mut is_gone = false;
+        let mut fill =
+            |file: &mut File| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
+        let written = match unnamed(&placed.folder)? {
+            Some(mut file) => fill(&mut file).and_then(|()| self.add_to_batch(file, placed)),
+            None => self.write_at_once(placed, &mut fill),
+        };
+        if is_gone { Ok(false) } else { written.map(|()| true) }
     }
 
     fn add_to_batch(&mut self, mut file: File, placed: Placed) -> Result<()> {
@@ -324,12 +343,13 @@ impl Destination {
     }
 }
 
-/// An export that fails still leaves the files that were whole by then.
+/// An export that fails still leaves the files that were whole by then, and their index.
 impl Drop for Destination {
     fn drop(&mut self) {
-        if !self.batch.is_empty() {
+        if self.aside.is_some() {
             // The failure that ended the export is the one to report.
             drop(self.end_batch());
+            drop(self.write_index());
         }
     }
 }

@@ -156,6 +156,15 @@ fn a_clash_ends_alike_wherever_a_batch_ends() {
 }
 
 #[test]
+fn an_export_that_fails_still_gives_the_keys_of_what_it_set_aside() {
+    let out = tempfile::tempdir().unwrap();
+    let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
+    destination.write(&"/a".into(), Ok("/a"), FactId::default(), |_| Ok(())).unwrap();
+    drop(destination);
+    assert!(fs::read_to_string(out.path().join(ASIDE).join(INDEX)).unwrap().contains("\"/a\""));
+}
+
+#[test]
 fn an_export_that_fails_leaves_the_files_that_were_whole() {
     let out = tempfile::tempdir().unwrap();
     let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();

@@ -47,6 +47,26 @@ fn a_draft_comes_back_from_its_backup_and_the_key_as_it_is_typed() {
     let sign = ["sign", "--aud", "a", "--nonce", "n", "--backup-key"];
     let token = world.ok("no home", &[&sign, &typed[..]].concat());
     assert_eq!(token, world.ok(OWNER, &[&sign[..], &[&key]].concat()));
+    assert_eq!(token, world.ok(OWNER, &[&sign[..], &[&format!("My key is {key}.")]].concat()));
+}
+
+#[test]
+fn a_phone_without_the_saves_does_not_back_up_over_them() {
+    let world = World::draft();
+    let file = world.home("file");
+    world.ok(OWNER, &["put", "note", "milk"]);
+    let key = world.ok(OWNER, &["backup", str(&file)])["key"].as_str().unwrap().to_owned();
+    let only_copy = fs::read(&file).unwrap();
+    fs::remove_dir_all(world.home(OWNER).join("data")).unwrap();
+    world.add_phone("new").unwrap();
+    world.ok("new", &["create"]);
+    for phone in [OWNER, "new"] {
+        fs::write(&file, &only_copy).unwrap();
+        assert!(world.fails(Kind::Refused, phone, &["backup", str(&file), &key]).contains("lacks"));
+        assert_eq!(fs::read(&file).unwrap(), only_copy);
+        world.ok(phone, &["restore", str(&file), &key]);
+        assert_eq!(world.ok(phone, &["backup", str(&file), &key])["values"], 1);
+    }
 }
 
 #[test]

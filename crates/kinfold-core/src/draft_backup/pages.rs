@@ -9,16 +9,27 @@ use super::{BackupKey, BackupSummary};
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode};
 use crate::limits::{BACKUP_PAGE_BYTES_MAX, CHUNK_BYTES};
-use crate::{Error, Hash, Key, Result};
+use crate::{Error, Hash, Head, Key, Result};
 
 const MAGIC: &[u8] = b"kinfold values\n";
 const VERSION: u8 = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
+const HEADER_BYTES: usize = MAGIC.len() + 1 + 8;
+/// This much of a backup's start has its whole first page.
+pub const BACKUP_START_BYTES: usize = HEADER_BYTES + LENGTH_BYTES + BACKUP_PAGE_BYTES_MAX;
+
+/// Which backup a file is, and which saves it was made from.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Source {
+    pub salt: [u8; 16],
+    /// The last fact of each branch.
+    pub tips: Vec<Head>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Page<'a> {
     First {
-        salt: [u8; 16],
+        source: Source,
         made_s: u64,
     },
     /// Values of up to a chunk each.
@@ -62,6 +73,21 @@ impl BackupKey {
     /// How each backup under this key begins.
     pub fn header(&self) -> Vec<u8> {
         [MAGIC, &[VERSION], &self.tag()].concat()
+    }
+}
+
+impl Source {
+    /// That of the backup under `key` which begins with `start`, whatever has become of its later pages.
+    pub fn read(key: &BackupKey, start: &[u8]) -> Option<Self> {
+        let mut found = None;
+        let rest = Reader::new(key).read(start, |page, _| {
+            if let Page::First { source, .. } = page {
+                found = Some(source.clone());
+            }
+            Ok(())
+        });
+        drop(rest);
+        found
     }
 }
 
@@ -197,7 +223,7 @@ impl Reader {
             if self.bytes.get(MAGIC.len()).is_some_and(|version| *version != VERSION) {
                 return Err(invalid("was made by another version of Kinfold, so update the app"));
             }
-            return Ok(MAGIC.len() + 1 + self.tag.len());
+            return Ok(HEADER_BYTES);
         }
         match self.bytes.first_chunk().map(|length| u32::from_le_bytes(*length) as usize) {
             None => Ok(LENGTH_BYTES),

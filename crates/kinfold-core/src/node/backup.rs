@@ -1,13 +1,16 @@
 //! Making a backup of the owner's values, piece by piece.
+//!
+//! **Invariant.** A backup replaces only one whose saves this phone holds, or has restored and still holds.
 
 use std::collections::VecDeque;
 
 use serde_bytes::Bytes;
 
 use super::Node;
-use crate::draft_backup::pages::{Page, Writer};
+use crate::draft_backup::pages::{Page, Source, Writer};
 use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
+use crate::rows::Table;
 use crate::{BackupKey, BackupSummary, Error, Head, JournalId, Key, Result, Version};
 
 /// A piece ends with the page that takes it past this.
@@ -38,12 +41,16 @@ impl Backup {
 }
 
 impl Node {
-    /// Starts a backup of each key's preferred value.
-    pub fn begin_backup(&mut self, key: &BackupKey) -> Result<Backup> {
+    /// Starts a backup of each key's preferred value. `replaced` is the file whose place it will take, or
+    /// its first [`BACKUP_START_BYTES`](crate::BACKUP_START_BYTES), and is empty if there is none.
+    pub fn begin_backup(&mut self, key: &BackupKey, replaced: &[u8]) -> Result<Backup> {
         self.reading(|node, journal| {
-            let mut writer = Writer::new(key);
-            writer.add(&Page::First { salt: node.env.rng.bytes(), made_s: node.env.now.wall_s })?;
-            let tips = journal.branches().map(|(_, branch)| branch.tip).collect();
+            if !replaced.is_empty() {
+                node.check_may_replace(journal, Source::read(key, replaced))?;
+            }
+            let (mut writer, tips) = (Writer::new(key), tips_of(journal));
+            let source = Source { salt: node.env.rng.bytes(), tips: tips.clone() };
+            writer.add(&Page::First { source, made_s: node.env.now.wall_s })?;
             let (after, listed, chunks, failed) = Default::default();
             Ok(Backup { journal: journal.id, tips, writer, after, listed, chunks, failed })
         })
@@ -61,6 +68,26 @@ impl Node {
         });
         filled.inspect_err(|error| backup.failed = Some(error.clone()))?;
         Ok(Some(std::mem::take(backup.writer.bytes())).filter(|piece| !piece.is_empty()))
+    }
+
+    /// Notes that the saves so far stand for those of the backup with `salt`.
+    pub(super) fn note_restored(&mut self, salt: [u8; 16]) -> Result<()> {
+        self.with(self.env.own()?, |node, journal| {
+            let copy = Source { salt, tips: tips_of(journal) };
+            node.env.rows.put(&journal.key(Table::RestoredFrom), &copy)
+        })
+    }
+
+    fn check_may_replace(&mut self, journal: &Journal, old: Option<Source>) -> Result<()> {
+        let refused = |why| Error::Refused(format!("the file that this would replace {why}"));
+        let old =
+            old.ok_or_else(|| refused("is no readable backup under this key: name another"))?;
+        let copy = self.env.rows.get::<Source>(&journal.key(Table::RestoredFrom))?;
+        let tips = copy.filter(|it| it.salt == old.salt).unwrap_or(old).tips;
+        match journal.not_held(&mut self.env.rows, &tips)?.is_empty() {
+            true => Ok(()),
+            false => Err(refused("has saves that this phone lacks: restore it, or name another")),
+        }
     }
 
     /// A repair numbers the branches anew, so a backup keeps heads, and finds them each time.
@@ -125,4 +152,8 @@ impl Node {
             chunk => Ok(chunk?.unwrap_or_default()),
         }
     }
+}
+
+fn tips_of(journal: &Journal) -> Vec<Head> {
+    journal.branches().map(|(_, branch)| branch.tip).collect()
 }

@@ -9,14 +9,17 @@ use super::owner::values::upload::Spool;
 use super::owner::values::write::{Lost, check_length, check_own_key};
 use crate::draft_backup::pages::{Page, Reader};
 use crate::ids::decode;
-use crate::journal::Shares;
+use crate::journal::{Journal, Shares};
 use crate::rows::missing;
-use crate::{BackupKey, BackupSummary, Error, Lane, Result};
+use crate::{BackupKey, BackupSummary, Error, Lane, Phase, Result};
 
 /// A backup that is being read. Nothing of it shows until it is finished.
 pub struct Restore {
     reader: Reader,
-    spool: Option<Spool>,
+    /// The first page's.
+    salt: [u8; 16],
+    /// Large values, and small ones. In that order no fact names a parent, for which a full draft has no room.
+    spools: [Option<Spool>; 2],
     failed: Option<Error>,
 }
 
@@ -24,26 +27,32 @@ impl Node {
     /// Starts to read a backup, on a phone that could create an identity or has an empty draft.
     pub fn begin_restore(&mut self, key: &BackupKey) -> Result<Restore> {
         self.has_draft_to_fill()?;
-        Ok(Restore { reader: Reader::new(key), spool: None, failed: None })
+        Ok(Restore { reader: Reader::new(key), salt: [0; 16], spools: [None, None], failed: None })
     }
 
     /// Reads the next `bytes` of the file. After an error, the restore only repeats it.
     pub fn restore_piece(&mut self, restore: &mut Restore, bytes: &[u8]) -> Result<()> {
         let read = self.check_restore(restore).and_then(|()| {
             restore.reader.read(bytes, |page, plain| match page {
-                Page::First { .. } | Page::Last => Ok(()),
+                Page::First { source, .. } => {
+                    restore.salt = source.salt;
+                    Ok(())
+                }
+                Page::Last => Ok(()),
                 Page::Values(values) => {
                     values.iter().try_for_each(|(key, _)| check_own_key(key))?;
-                    self.owner().spool(&mut restore.spool, plain)
+                    self.owner().spool(&mut restore.spools[1], plain)
                 }
                 Page::Chunk { key, bytes, .. } => {
                     check_own_key(key).and(check_length(*bytes))?;
-                    self.owner().spool(&mut restore.spool, plain)
+                    self.owner().spool(&mut restore.spools[0], plain)
                 }
             })?;
             self.check_restore(restore)
         });
-        read.inspect_err(|error| (restore.failed, restore.spool) = (Some(error.clone()), None))
+        read.inspect_err(|error| {
+            (restore.failed, restore.spools) = (Some(error.clone()), [None, None])
+        })
     }
 
     /// If the file was whole, makes a draft with its values. They are pending, as any draft's are.
@@ -53,8 +62,8 @@ impl Node {
         if !self.has_draft_to_fill()? {
             self.begin_draft()?;
         }
-        match restore.spool.iter().try_for_each(|spool| self.save_pages(spool)) {
-            Ok(()) => Ok(summary),
+        match restore.spools.iter().flatten().try_for_each(|spool| self.save_pages(spool)) {
+            Ok(()) => self.note_restored(restore.salt).map(|()| summary),
             Err(error @ Error::Disk(_)) => Err(error),
             Err(error) => self.leave_own("the backup could not be restored").and(Err(error)),
         }
@@ -63,10 +72,12 @@ impl Node {
     /// Fails if a restore would mix with other data, or hide it.
     fn has_draft_to_fill(&mut self) -> Result<bool> {
         self.env.check_not_moving()?;
-        if self
-            .env
-            .own_journal()
-            .is_some_and(|id| self.env.is_draft(id) && !self.env.has_saved_in(id))
+        // One that has lost its data folder is empty too, and needs its backup most.
+        let is_empty_draft = |node: &mut Self, journal: &mut Journal| {
+            Ok(node.net.phase(&node.env, journal)? == Phase::Draft && journal.fact_count() == 0)
+        };
+        if let Some(id) = self.env.own_journal().filter(|_| self.env.former().is_none())
+            && self.with(id, is_empty_draft)?
         {
             return Ok(true);
         }
@@ -77,7 +88,7 @@ impl Node {
     fn check_restore(&self, restore: &Restore) -> Result<()> {
         restore.failed.clone().map_or(Ok(()), Err)?;
         self.env.check_not_moving()?;
-        if !restore.spool.iter().all(|spool| self.state.spools.has(spool)) {
+        if !restore.spools.iter().flatten().all(|spool| self.state.spools.has(spool)) {
             return Err(Error::Refused("this restore was interrupted: start it again".into()));
         }
         let (used_bytes, quota_bytes) = (0, Shares::of(&self.env.config.limits).quota_bytes);
@@ -87,6 +98,7 @@ impl Node {
         }
     }
 
+    /// These were saved before, so each fact needs only its own room, and may use what is kept for small values.
     fn save_pages(&mut self, spool: &Spool) -> Result<()> {
         let (mut spans, mut saved) = (Vec::new(), 0);
         for index in 0..spool.chunks {
@@ -96,12 +108,6 @@ impl Node {
                     values.iter().try_for_each(|(key, value)| self.put(key, value).map(drop))?;
                 }
                 Page::Chunk { key, bytes, chunk } => {
-                    if saved == 0 {
-                        // These were saved before, so the room that is kept for small values is theirs too.
-                        self.with_unsealed(self.env.own()?, |node, journal| {
-                            node.owner().check_value_fits(journal, bytes)
-                        })?;
-                    }
                     self.add_chunk(&key, &mut spans, chunk)?;
                     saved += chunk.len() as u64;
                     if saved == bytes {

@@ -47,7 +47,7 @@ fn values(world: &mut World, phone: usize) -> Values {
 
 fn back_up_while(world: &mut World, mut meanwhile: impl FnMut(&mut World)) -> Vec<u8> {
     let (mut backup, mut file) =
-        (world.call(OWNER, |it| it.begin_backup(&key(1))).unwrap(), vec![]);
+        (world.call(OWNER, |it| it.begin_backup(&key(1), &[])).unwrap(), vec![]);
     loop {
         meanwhile(world);
         match world.call(OWNER, |node| node.backup_piece(&mut backup)).unwrap() {
@@ -111,15 +111,52 @@ fn a_backup_grows_only_with_the_values_so_it_has_no_room_for_a_key() {
     let mut world = World::unfounded(2, |_| {});
     world.call(OWNER, Node::create_identity).unwrap();
     world.enlist(OWNER, Role::Guardian, &GUARDIANS);
-    // The first page has its kind, the salt and the date, and the last only its kind.
-    let empty = HEADER_BYTES + 2 * (4 + 28) + (1 + 16 + 5) + 1;
+    // The first page has its kind, the salt, a list of heads and the date, and the last only its kind.
+    let empty = HEADER_BYTES + 2 * (4 + 28) + (1 + 16 + 1 + 5) + 1;
     assert_eq!(back_up(&mut world).len(), empty);
     // A ward's note holds a revocation that a seat's key has signed.
     world.found(OWNER, &[], &GUARDIANS, 0);
     world.found(NEW, &[], &[OWNER, 2, 3, 4, 5], 0);
     world.only(&Vec::from_iter(0..=NEW));
     assert!(world.call(OWNER, |node| node.status(node.own_journal().unwrap())).unwrap().facts > 0);
-    assert_eq!(back_up(&mut world).len(), empty);
+    let file = back_up(&mut world);
+    // The next save shows how long the head of that log is.
+    let head = postcard::to_stdvec(&world.put(OWNER, "note", b"")).unwrap();
+    assert_eq!(file.len(), empty + head.len());
+}
+
+#[test]
+fn a_backup_replaces_only_one_whose_saves_the_phone_holds() {
+    let mut world = draft();
+    let may_replace = |world: &mut World, phone, file: &[u8]| {
+        let start = &file[..file.len().min(BACKUP_START_BYTES)];
+        match world.call(phone, |node| node.begin_backup(&key(1), start)) {
+            Err(Error::Refused(_)) => false,
+            begun => begun.map(|_| true).unwrap(),
+        }
+    };
+    let first = back_up(&mut world);
+    world.put(OWNER, "later", b"only in the second");
+    let second = back_up(&mut world);
+    for file in [&first[..], &second, &second[..1000], b""] {
+        assert!(may_replace(&mut world, OWNER, file));
+    }
+    assert!(
+        !may_replace(&mut world, OWNER, b"milk") && !may_replace(&mut world, OWNER, &first[..40])
+    );
+
+    world.call(NEW, Node::create_identity).unwrap();
+    assert!(!may_replace(&mut world, NEW, &first));
+    restore(&mut world, &key(1), &first).unwrap();
+    world.put(NEW, "own", b"only on the new phone");
+    world.restart(NEW);
+    assert!(may_replace(&mut world, NEW, &first) && !may_replace(&mut world, NEW, &second));
+    let mut backup = world.call(NEW, |node| node.begin_backup(&key(1), &first)).unwrap();
+    let third = world.call(NEW, |node| node.backup_piece(&mut backup)).unwrap().unwrap();
+    assert!(may_replace(&mut world, NEW, &third) && !may_replace(&mut world, OWNER, &third));
+
+    world.found(NEW, &[], &GUARDIANS, 0);
+    assert!(may_replace(&mut world, NEW, &first) && may_replace(&mut world, NEW, &third));
 }
 
 #[test]
@@ -218,6 +255,35 @@ fn a_backup_that_does_not_fit_leaves_no_draft() {
     world.set_quota(&[NEW], 10 << 20);
     restore(&mut world, &key(1), &file).unwrap();
     assert!(values(&mut world, NEW) == saved);
+}
+
+#[test]
+fn the_backup_of_a_brimful_draft_fits_the_same_quota() {
+    let mut world = World::unfounded(2, |_| {});
+    world.set_quota(&[OWNER, NEW], 1_000_000);
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    // In the order of their keys, photos and notes take turns, and a photo comes last.
+    for (kind, length) in [("photo", 70_000), ("a", 9000), ("b", 300), ("c", 20), ("d", 0)] {
+        let mut put = |number| {
+            let key = Key::new("", format!("{:02}{kind}", 99 - number));
+            world.call(OWNER, |node| node.put(&key, &bytes(0, length)))
+        };
+        assert!(matches!((0..99).find_map(|it| put(it).err()), Some(Error::Full { .. })));
+    }
+    let (file, saved) = (back_up(&mut world), values(&mut world, OWNER));
+    restore(&mut world, &key(1), &file).unwrap();
+    assert!(values(&mut world, NEW) == saved);
+}
+
+#[test]
+#[should_panic = "the draft is gone"]
+fn known_issue_a_backup_that_just_does_not_fit_leaves_an_empty_draft_alone() {
+    let mut world = draft();
+    let (file, saved) = (back_up(&mut world), values(&mut world, OWNER));
+    world.set_quota(&[NEW], saved.values().flatten().count() as u64);
+    let journal = world.call(NEW, Node::create_identity).unwrap();
+    assert!(matches!(restore(&mut world, &key(1), &file), Err(Error::Full { .. })));
+    assert_eq!(world.own(NEW), Some(journal), "the draft is gone");
 }
 
 #[test]

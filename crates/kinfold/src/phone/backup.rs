@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kinfold_core::crypto::Rng;
-use kinfold_core::{Backup, BackupKey, BackupSummary, Node, Restore};
+use kinfold_core::{BACKUP_START_BYTES, Backup, BackupKey, BackupSummary, Node, Restore};
 
 use super::Phone;
 use crate::driver::Driver;
@@ -39,30 +39,29 @@ pub fn new_backup_key() -> Result<BackupKey> {
     Ok(BackupKey::generate(&mut Rng::new(entropy()?)))
 }
 
-/// Fails unless `path` is free, or holds a backup under `key`. Nothing else may be replaced by one.
-pub fn check_backup_path(key: &BackupKey, path: &Path) -> Result<()> {
-    let (header, mut start) = (key.header(), Vec::new());
-    let is_own = match fs::metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => true,
-        Ok(found) if !found.is_file() => false,
+/// As much of the file at `path` as [`Phone::begin_backup`] needs to replace it, or nothing if there is none.
+pub fn read_backup_start(path: &Path) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Ok(found) if !found.is_file() => return Err(is_in_the_way(path)),
         _ => {
-            let read = |file: File| file.take(header.len() as u64).read_to_end(&mut start);
+            let read = |file: File| file.take(BACKUP_START_BYTES as u64).read_to_end(&mut start);
             File::open(path).and_then(read).map_err(read_error(path))?;
-            start.is_empty() || start == header
         }
-    };
-    let why =
-        || format!("{} exists, and is no backup under this key: name another", path.display());
-    is_own.then_some(()).ok_or_else(|| Error::Refused(why()))
+    }
+    Ok(start)
 }
 
 impl Phone {
     /// Writes each key's preferred value to the file at `path`, as they all were when this began. The file
-    /// appears whole and durable, or not at all. It replaces only a backup under the same key.
+    /// appears whole and durable, or not at all. It replaces only a backup under the same key, and only
+    /// if this phone holds its saves or has restored it. Otherwise the error is [`Error::Refused`].
     pub async fn backup(&self, key: &BackupKey, path: &Path) -> Result<BackupSummary> {
-        let mut backup = self.begin_backup(key).await?;
-        let (key, path) = (key.clone(), path.to_owned());
-        let file = Arc::new(blocking(move || PartialFile::open(&key, &path)).await?);
+        let (own_key, path) = (key.clone(), path.to_owned());
+        let open = move || Ok((PartialFile::open(&own_key, &path)?, read_backup_start(&path)?));
+        let (file, replaced) = blocking(open).await?;
+        let (file, mut backup) = (Arc::new(file), self.begin_backup(key, &replaced).await?);
         while let Some(piece) = backup.next_piece().await? {
             let file = file.clone();
             blocking(move || file.write(&piece)).await?;
@@ -92,10 +91,12 @@ impl Phone {
         }
     }
 
-    /// Starts a [`backup`](Self::backup) whose bytes the caller puts somewhere itself.
-    pub async fn begin_backup(&self, key: &BackupKey) -> Result<BackingUp> {
-        let key = key.clone();
-        let state = Some(self.call(move |node| node.begin_backup(&key)).await?);
+    /// Starts a [`backup`](Self::backup) whose bytes the caller puts somewhere itself. `replaced` is the
+    /// backup that is there now, or its first [`BACKUP_START_BYTES`], and is empty if there is none.
+    pub async fn begin_backup(&self, key: &BackupKey, replaced: &[u8]) -> Result<BackingUp> {
+        let (key, start) =
+            (key.clone(), replaced[..replaced.len().min(BACKUP_START_BYTES)].to_vec());
+        let state = Some(self.call(move |node| node.begin_backup(&key, &start)).await?);
         Ok(BackingUp(Steps { phone: self.clone(), state }))
     }
 
@@ -173,7 +174,9 @@ impl PartialFile {
         let failed = || cannot(format!("write {}", path.display()));
         let path = follow_links(path).and_then(std::path::absolute).map_err(failed())?;
         let partial = path.with_added_extension("partial");
-        [&path, &partial].into_iter().try_for_each(|it| check_backup_path(key, it))?;
+        if read_backup_start(&partial)?.iter().zip(key.header()).any(|(read, own)| *read != own) {
+            return Err(is_in_the_way(&partial));
+        }
         let file = File::options().append(true).create(true).mode(0o600).open(&partial);
         let file = file.map_err(failed())?;
         // Another backup may have held the lock until it gave this very file its final name.
@@ -215,6 +218,13 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|_| Error::Closed)?
+}
+
+fn is_in_the_way(path: &Path) -> Error {
+    Error::Refused(format!(
+        "{} exists, and is no backup under this key: name another",
+        path.display()
+    ))
 }
 
 fn interrupted() -> Error {

@@ -20,7 +20,7 @@ use kinfold_core::{Contact, Counters, Node, PeerKey};
 use parking_lot::Mutex;
 
 use self::app_vault::AppVault;
-pub use self::backup::{BackingUp, Restoring, check_backup_path, new_backup_key};
+pub use self::backup::{BackingUp, Restoring, new_backup_key, read_backup_start};
 pub use self::events::{Events, Notice};
 pub(crate) use self::home::{Home, LIST_FILE};
 pub use self::options::PhoneOptions;

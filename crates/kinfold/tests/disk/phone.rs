@@ -103,7 +103,7 @@ fn a_cut_at_any_call_leaves_a_restore_whole_or_not_begun() {
     let saved = BTreeMap::from([(0, 30), (1, 140_000), (2, 3000)].map(|(n, b)| (n, pattern(n, b))));
     let (mut old, mut file) = (with_draft(old.path()), Vec::new());
     saved.iter().for_each(|(number, value)| save(&mut old, *number, value).unwrap());
-    let mut backup = old.begin_backup(&secret).unwrap();
+    let mut backup = old.begin_backup(&secret, &[]).unwrap();
     file.extend(std::iter::from_fn(|| old.backup_piece(&mut backup).unwrap()).flatten());
     let restore = |phone: &mut Node| -> Result<()> {
         let mut restore = phone.begin_restore(&secret)?;

@@ -34,7 +34,7 @@ fn file_with(bytes: usize) -> Result<Vec<u8>> {
     for (context, bytes) in [("", 0), ("notes", 5), ("photos", bytes), ("zoo", 1)] {
         node.put(&Key::new(context, "name"), &vec![1; bytes])?;
     }
-    let mut backup = node.begin_backup(&key())?;
+    let mut backup = node.begin_backup(&key(), &[])?;
     while let Some(piece) = node.backup_piece(&mut backup)? {
         file.extend(piece);
     }
@@ -72,6 +72,10 @@ fn run(input: &[u8]) {
     let file =
         if is_sealed { rest.to_vec() } else { [key().header(), convert(rest, true)].concat() };
     let mut node = phone();
+    let mut empty = phone();
+    empty.create_identity().expect("a draft is made");
+    let replaces = empty.begin_backup(&key(), &file).is_ok();
+    assert!(!replaces || !is_sealed || file.is_empty(), "an empty draft would replace a file");
     let restored = node.begin_restore(&key()).and_then(|mut restore| {
         let mut pieces = file.chunks(1 + 97 * usize::from(*mode));
         pieces.try_for_each(|piece| node.restore_piece(&mut restore, piece))?;

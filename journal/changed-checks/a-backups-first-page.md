@@ -1,0 +1,4 @@
+# A backup's first page names its tips
+
+`a_backup_grows_only_with_the_values_so_it_has_no_room_for_a_key` demands a file's exact length. The first page now has [the journal's tips](../a-drafts-backup.md#what-a-backup-may-replace).
+The length is still exact: one byte more for the list, and one head for a ward's note. Nobody else has read this change yet.
