@@ -39,3 +39,22 @@ Porting found that twins could never borrow an upload's object whose last chunk 
 ## Cases that need 0.9.0 from now on
 
 A script that runs `kinfold up --cells`, `fleet sites` or `kinfold service` keeps working, unless it reads `patroni.yml`, calls `psql`, writes `[service]` or runs `service renew`.
+
+## Second reading
+
+A model that wrote none of this read the diffs of the simulator's checkers, the planted bugs, the record check, CI and most ported tests. It compared the deleted tests and cases by name, and did not read `tests/service/bucket.rs`.
+
+The checkers, the audit and the record check have no new exemption. The first three weaker checks are as their rows say, and the first is in the manual. These changes had no row:
+
+| Check | Verdict |
+| --- | --- |
+| `a_replaced_value_goes_after_the_guardians_second_yeses` | It had stopped testing its name. On cells, its seed 69 ends with no second yes. It now starts at seed 75, and demands `released_on_second_yes`. |
+| `the_story_of_consent_ends_though_the_storm_left_calls_open` | The same, and not mended. On cells, neither seed reaches `lead_removed` or `deal_beaten`. Both are branches of the story, and not of the product. |
+| `a_planned_push_outlasts_a_restart` | It only counted two pushes within an hour, where it had demanded seconds 96 and 161. It now demands them no later than that. |
+| `a_relay_keeps_the_budget_through_restarts` | It has no failed writes, and nothing replaces the planted `push-after-a-failed-swap`. |
+| `a_phone_that_answers_or_is_no_longer_needed_gets_no_push` | Its notes no longer come out of order, which those of twins still can. |
+| `relays_of_a_service_that_were_down_or_paused_have_missed_nothing` | All three relays come back, where one did. That is sound, since one twin may not answer alone. |
+| `a_guardians_word_from_before_a_restore_does_not_count_after_it` | `a_guardian_that_was_answered_before_a_gap_opened_does_not_fill_it` has its promise. |
+| The planted `news-before-the-commit` and `a-restore-is-no-loss` | Each has another catcher. CI only checks that they fit, and this reading did not plant them. |
+
+The largest gap is the last row of "Dropped". A copy of a cell must still delete none of the original's objects, and only the simplest of its four stories has a case.

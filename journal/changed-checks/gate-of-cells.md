@@ -70,3 +70,13 @@ The factor also applies without liars, where it raises the bound of such a relay
 The manual's "at most a quarter more" was untrue of a cell, and now says so.
 
 **A third reading,** of the diffs alone, also found the tests of new disks, the model and the ban as strict, and the receipts, `as_of`, `months` and `bounded` looser.
+
+**A fourth reading,** by a model and of the diffs alone, found that 75e80742 makes the four edits above. Each narrows its check, and the test of allotments now also demands that each fork was taken.
+One line widens `is_anywhere`, which is stricter: a receipt that was outlived no longer excuses an answer that lacks it. Still no test demands `compacted_past_a_leaver`.
+
+It also read two files that have changed since 0.9.0 with no row:
+
+| File | Verdict |
+| --- | --- |
+| `hostile/check/wakes.rs` | A pending save now counts as sent if any twin of its cell had it on disk when a relay answered. That is sound, since the dialled relay may only forward. One twin is enough here, so it is the audit that demands two sites. Separate relays are judged as before. |
+| `hostile/storm.rs` | It has no check. Faults of a disk now hit a service's relays, where they used to be turned into faults of PostgreSQL. |

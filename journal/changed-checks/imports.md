@@ -18,3 +18,20 @@ Three things were checked and no longer hold:
   and so is a relay's log whose last records have rotted, which looks like a torn write.
   A phone that misses an acknowledged save still opens a gap.
 - A second relay's import brought a body that the first one's bucket had lost. Now the import holds such a mailbox back, so that the second relay's comes first.
+
+## Second reading
+
+A model that wrote none of this compared the moved cases line by line, and the two suites by their names and assertions. It ran only the case that it changed.
+
+| Check | Verdict |
+| --- | --- |
+| The cases that moved | As strict, but for the next row. Two no longer pass if the import refuses, and `repeated-import-bans-again` also demands the note. |
+| `import-ignores-copy-earlier` | It had become looser. It synced only after `--lost`, which leaves a gap by itself. It now syncs before that too, and passes. |
+| The folders of 0.5.0 to 0.7.0 | They demand exact counts, and that wakes fail until the last import. |
+| The stamps | A real loss, which the list above admits. The manual did not, and now says so at `--copy final`. |
+
+Three tests went with no row above, and with nothing as strict in their place:
+
+- `a_mailbox_of_50_mb_comes_along`. Only [a measurement](../import-into-cells.md) imports so large a mailbox.
+- `a_list_that_leaves_a_service_alone_opens_a_gap_unless_it_has_taken_the_other_over` had eight cases. The one with no gap is kept, and a wait that has not ended has tests. A list that drops an old relay which was never imported has no test among those of imports.
+- `the_gap_of_relays_that_one_phone_has_refilled_comes_along`. Its successors have a mailbox that is missing, trimmed or of an old release, and none that a phone has refilled after a wipe.

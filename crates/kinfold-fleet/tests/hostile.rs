@@ -153,7 +153,7 @@ fn the_story_of_consent_ends_though_the_storm_left_calls_open() {
 
 #[test]
 fn a_replaced_value_goes_after_the_guardians_second_yeses() {
-    hold(Trials { kind: Kind::Consent, cells: true }, 69..70, &[]);
+    hold(Trials { kind: Kind::Consent, cells: true }, 75..76, &["released_on_second_yes"]);
 }
 
 #[test]

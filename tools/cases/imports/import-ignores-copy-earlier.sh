@@ -15,7 +15,9 @@ for i in 0 1; do relay_stop $i; rm -rf r$i/data; done
 K=$NEW; cell
 for i in 0 1; do op import backup$i --copy earlier "${RELAYS[@]}" --quiet || exit 2; done
 take_over 0 1
+check() { local code note; code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)
+  want "$1, sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no; }
+check "while the final imports are awaited"
 for i in 1 3; do op import --lost "${RELAYS[i]%@*}" --quiet || exit 2; done
-code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)
-want "sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no
+check "once they are given up"
 exit $BAD

@@ -95,7 +95,8 @@ fn a_planned_push_outlasts_a_restart() {
     relay.note(0, 1, wanted(Need::Acknowledgement));
     assert_eq!(relay.pushes(1..3), []);
     relay.restart(1);
-    assert_eq!(relay.times(3..HOUR_S, Acknowledgement).len(), 2);
+    let times = relay.times(3..HOUR_S, Acknowledgement);
+    assert!(matches!(times[..], [..=96, ..=161]), "{times:?}");
 }
 
 #[test]

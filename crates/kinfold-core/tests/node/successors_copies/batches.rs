@@ -89,3 +89,41 @@ fn a_note_is_copied_with_the_photo_of_its_batch() {
     wake(&mut world, &[SECOND, OWNER]);
     assert!(["album", "photo"].iter().all(|key| world.settled(OWNER, key).len() == 1));
 }
+
+#[test]
+#[should_panic(expected = "the film has both names")]
+fn known_issue_a_rename_to_a_name_that_the_successor_has_taken_has_exactly_one_name_all_along() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    world.put(OWNER, "wedding", b"her own");
+    join_with_metered_guardians(&mut world);
+    assert_eq!(names(&mut world, SECOND, Scope::Latest), ["wedding"], "the film has both names");
+}
+
+#[test]
+#[should_panic(expected = "the film has no name")]
+fn known_issue_a_save_under_the_old_name_leaves_the_film_to_a_copied_rename() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    join_with_metered_guardians(&mut world);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    assert_eq!(names(&mut world, OWNER, Scope::Latest), ["wedding"]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
+    let note = world.put(OWNER, "film", b"note");
+    wake(&mut world, &[OWNER]);
+    assert!(world.acked(OWNER, note));
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"], "the film has no name");
+}
+
+#[test]
+#[should_panic(expected = "half of the batch is acknowledged")]
+fn known_issue_the_founder_copies_a_note_with_the_photo_of_its_batch() {
+    let mut world = World::new(0);
+    let photo = KeyEdit::Put("photo".into(), bytes(2, 100_000));
+    apply(&mut world, &[KeyEdit::Put("album".into(), b"has the photo".into()), photo]);
+    meet(&mut world, &ROSTER, &[]);
+    succeed(&mut world);
+    set_metered(&mut world, true);
+    found(&mut world);
+    wake(&mut world, &[OWNER]);
+    let [album, photo] = ["album", "photo"].map(|key| world.settled(OWNER, key).len());
+    assert_eq!(album, photo, "half of the batch is acknowledged");
+}
