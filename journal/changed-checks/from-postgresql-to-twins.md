@@ -57,4 +57,5 @@ The checkers, the audit and the record check have no new exemption. The first th
 | `a_guardians_word_from_before_a_restore_does_not_count_after_it` | `a_guardian_that_was_answered_before_a_gap_opened_does_not_fill_it` has its promise. |
 | The planted `news-before-the-commit` and `a-restore-is-no-loss` | Each has another catcher. CI only checks that they fit, and this reading did not plant them. |
 
-The largest gap is the last row of "Dropped". A copy of a cell must still delete none of the original's objects, and only the simplest of its four stories has a case.
+The last row of "Dropped" lost a promise that still holds. In two of its stories a copy condemns the original's objects, and the original must take that back in time.
+`owning-copy-of-cell-deletes-objects` now plays that on a cell. The third, a cell that is made anew under its name, still has no case.
