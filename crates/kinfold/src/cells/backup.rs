@@ -10,7 +10,7 @@ use itertools::Itertools;
 use kinfold_core::backup::{
     Entry, FileReader, FileWriter, Listed, Reply, Request, Source, Summary, Tally,
 };
-use kinfold_core::layout::{Goal, Partition};
+use kinfold_core::layout::{Goal, Layout, Partition};
 use kinfold_core::limits::BACKUP_MAILBOXES_MAX;
 use kinfold_core::{Cell, JournalId};
 use parking_lot::Mutex;
@@ -41,6 +41,20 @@ struct Backup<'a, P> {
     path: &'a Path,
     writer: Mutex<FileWriter<BufWriter<&'a File>>>,
     progress: Mutex<P>,
+}
+
+/// Which of a cell's push records a backup takes.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// Those that the layout gives to another cell.
+    Strays,
+    All,
+}
+
+impl Pass {
+    fn takes(self, (layout, cell): (&Layout, Cell), phone: &[u8; 32]) -> bool {
+        self == Self::All || layout.cell_of(phone) != cell
+    }
 }
 
 impl Operator {
@@ -125,9 +139,13 @@ impl<P: FnMut(&str)> Backup<'_, P> {
             self.read_stretch(JournalId(first.first_name()), JournalId(last.last_name()), turn)
         });
         try_join_all(read).await?;
-        // A record follows its partition only after a move, so a cell that holds none may still have some.
-        let cells = self.clerks.layout().cells();
-        try_join_all(cells.into_iter().map(|cell| self.read_push_records(cell))).await.map(drop)
+        loop {
+            let layout = self.clerks.layout();
+            read_twice(&layout, |cell, pass| self.read_push_records((&layout, cell), pass)).await?;
+            if layout == self.clerks.layout() {
+                return Ok(());
+            }
+        }
     }
 
     async fn read_stretch(&self, first: JournalId, last: JournalId, turn: usize) -> Result<()> {
@@ -181,14 +199,16 @@ impl<P: FnMut(&str)> Backup<'_, P> {
         Ok(Ok(()))
     }
 
-    async fn read_push_records(&self, cell: Cell) -> Result<()> {
+    /// It stops at a later layout, and does not wait for a cell that holds no partition.
+    async fn read_push_records(&self, (layout, cell): (&Layout, Cell), pass: Pass) -> Result<()> {
         let mut since = None;
-        while let layout = self.clerks.layout()
-            && layout.cells().contains(&cell)
-            && let Err(setback) = self
-                .clerks
-                .ask(((&layout, cell, 0), 2), &Request::PushRecords, |it| self.write(it))
-                .await?
+        let take = |mut entries: Vec<Entry>| {
+            entries.retain(|entry| pass.takes((layout, cell), entry.name()));
+            self.write(entries)
+        };
+        while *self.clerks.layout() == *layout
+            && let Err(setback) =
+                self.clerks.ask(((layout, cell, 0), 2), &Request::PushRecords, take).await?
             && layout.busy_cells().contains(&cell)
         {
             self.bear(setback, *since.get_or_insert_with(Instant::now)).await?;
@@ -209,6 +229,19 @@ impl<P: FnMut(&str)> Backup<'_, P> {
     }
 }
 
+/// A push record follows its partition only after a move, and under one layout it crosses once at most. So if it has
+/// left its former cell before the first pass, the second finds it in the new one.
+async fn read_twice<F: Future<Output = Result<()>>>(
+    layout: &Layout,
+    read: impl Fn(Cell, Pass) -> F,
+) -> Result<()> {
+    let cells = layout.cells();
+    for pass in (cells.len() > 1).then_some(Pass::Strays).into_iter().chain([Pass::All]) {
+        try_join_all(cells.iter().map(|cell| read(*cell, pass))).await?;
+    }
+    Ok(())
+}
+
 /// The next id, unless this is the highest.
 fn after(JournalId(mut id): JournalId) -> Option<JournalId> {
     let at = id.iter().rposition(|byte| *byte < u8::MAX)?;
@@ -227,6 +260,15 @@ fn begin_file(partial: &Path) -> io::Result<File> {
         TryLockError::WouldBlock => io::Error::other("another backup is writing it"),
         TryLockError::Error(error) => error,
     })?;
+    // It may be a whole backup, which has got its name just now or by a link.
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        let (open, named) = (file.metadata()?, partial.symlink_metadata()?);
+        if (open.ino(), open.nlink()) != (named.ino(), 1) {
+            return Err(io::Error::other("that file has another name too, so delete this one"));
+        }
+    }
     file.set_len(0).map(|()| file)
 }
 
@@ -234,4 +276,48 @@ fn end_file(file: &File, partial: &Path, path: &Path) -> io::Result<()> {
     file.sync_all()?;
     tempfile::TempPath::try_from_path(partial)?.persist_noclobber(path)?;
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+    use crate::cells::{Description, LocalRelay};
+
+    #[tokio::test]
+    async fn a_push_record_is_found_whenever_it_crosses() {
+        let relay = |index: u16| {
+            let [listen, address] =
+                [1, 11].map(|it| SocketAddr::from(([127, 0, 0, 1], it + index)));
+            LocalRelay { listen, metrics: None, relays_listen: address, address }
+        };
+        let dir = tempfile::tempdir().unwrap();
+        let layout = &Description::local(2, (0..6).map(relay)).init(dir.path()).unwrap();
+        let phones = Partition::all().map(|it| it.first_name()).unique_by(|it| layout.cell_of(it));
+        for (phone, crosses_at) in Vec::from_iter(phones).into_iter().cartesian_product(0..5) {
+            let found = Mutex::new(Vec::new());
+            let read = |cell, pass: Pass| {
+                let mut found = found.lock();
+                let is_there = (cell == layout.cell_of(&phone)) == (found.len() >= crosses_at);
+                found.push(is_there && pass.takes((layout, cell), &phone));
+                std::future::ready(Ok(()))
+            };
+            read_twice(layout, read).await.unwrap();
+            assert!(found.lock().contains(&true), "it crosses after {crosses_at} reads");
+        }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_backup_that_also_has_the_name_of_a_partial_one_stays_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let [whole, hard, soft] = ["whole", "hard", "soft"].map(|name| dir.path().join(name));
+        fs::write(&whole, "backup").unwrap();
+        std::os::unix::fs::symlink(&whole, &soft).unwrap();
+        assert!(begin_file(&soft).is_err());
+        fs::hard_link(&whole, &hard).unwrap();
+        assert!(begin_file(&hard).is_err());
+        assert_eq!(fs::read(&whole).unwrap(), b"backup");
+    }
 }
