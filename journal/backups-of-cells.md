@@ -37,8 +37,19 @@ A restore is bound by the relays. Each of the three spends 0.6 ms on a mailbox w
 It keeps only about two cores of the cell busy, and was not profiled. Each twin's bulk lane is one thread, and each batch waits for two rounds, so there is room on larger machines.
 At this rate, a cell's 3 million mailboxes of this size take an hour, and a cell that holds terabytes takes days.
 
+## What a tester found
+
+| Order | What came | Cure |
+| --- | --- | --- |
+| A backup while an import is awaited | It gave up after 30 s, and blamed a mailbox. | A relay refuses at once, and says why. |
+| `FILE.partial` is a second name of a whole backup, as a kill amid renaming by links leaves it | That backup was overwritten. | The file must have only that name. |
+| A push record crosses between two cells while both are read (found by reading, and played only on stand-ins for the cells) | It was missed. | Two passes under one layout. The first keeps only records that lie in a former cell, so the file hardly grows. Waiting until no record is astray would need every former cell to be up. |
+| The service is lost, and a new one imports the same old relay | A wake caught up without an acknowledged save. | None: `second-import-hides-later-save`. A note in the old folder would show it, but an import only reads, and a copy of the folder would lack the note. |
+
+These held on the real programs: a backup and a restore amid a move that was killed at Copying or Handed over, a ban at each stage of a move, a restored ban through a wipe, and two backups restored in either order.
+
 ## What is left
 
 - A backup that is killed begins again. So does a restore, under yet another generation.
-- A push record that crosses between two cells after a move, just while both are read, can be missed. After a restore, its phone then gets no push until it gives its token again.
+- A restore does not look whether the bucket has the backup's objects. With another bucket it reports success, and members give those values again once a phone has asked for them.
 - A service that is made anew never deletes the old one's stray objects, since its disks have met none of those.

@@ -38,7 +38,10 @@ A first run makes those keys before `layout.key`, so that key without them now g
 | The ban is only the slip's number, and `ban` sends an order to the journal's cell | A loss of all three disks would lift every ban, which the lists had outlasted. |
 | The same, and each relay keeps a copy of the numbers beside its key | Taken. The higher number wins wherever it is found, so no relay has to remember who banned. `wiped-cell-keeps-bans` shows the copy. |
 
-An order whose command has failed may still take effect later, and the error says so. A relay of cells refuses to start with a list of bans, so that no line is passed over in silence.
+**An order that was given up undid a later one** (`given-up-order-undoes-ban`). A relay that was cut off took a lift, and the operator then banned the journal through its twins. That changed no number, so the lift won when the relay returned.
+Adding 2 for such an order would not do, since the relay may have taken any number of orders. So each order now raises the number to its own time. If the operator's clock stands still, the numbers count as before.
+
+An order whose command has failed may still take effect until the next, and the error says so. A relay of cells refuses to start with a list of bans, so that no line is passed over in silence.
 
 **A replaced relay named no cause** (`replaced-relay-names-no-cause`). The program dropped the error with which its relay had stopped.
 

@@ -1,6 +1,8 @@
 # Checks of bans in a cell
 
-A cell's relays [no longer follow lists](../breaking-moves.md), so the checks of lists became checks of orders. Nobody else has read these yet.
+A cell's relays [no longer follow lists](../breaking-moves.md), so the checks of lists became checks of orders.
+A tester has read them, and found the third and fourth weaker. The old test had a ban that only a cut-off relay knew of, and then its end. In the new one the twins had always counted further, and the model's operator never gave an order up.
+That hid [a bug](../breaking-moves.md). `nor_does_it_undo_a_later_one_that_has_changed_nothing` and the model check `an_order_that_was_given_up_undoes_no_later_one` now cover it. The other three are as strict.
 
 | Was | Is |
 | --- | --- |

@@ -68,8 +68,8 @@ pub use relay::{
     Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts, Forwarder, Front, Indexed, Keep,
     Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName, PUSH_REQUEST_MS, PUSH_WAIT_MS,
     PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason, PushWays, RelayNode, Search,
-    Stint, StoreDepot, TEND_MS, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures, TwinLane,
-    TwinLink, TwinOutput, Visit, Waking, Warrant,
+    Stint, StoreDepot, TEND_MS, TakenOrder, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,
+    TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
 pub use relay::{backups as backup, import};
 pub use rendezvous::mailboxes;

@@ -7,15 +7,26 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockWriteGuard};
 
+use serde::{Deserialize, Serialize};
+
 use super::mailbox::Replica;
 use super::slip::Slip;
 use super::stake::{Outcome, Stake};
 use super::{Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
-/// An order that one relay has taken, and whose round has yet to be [judged](Mailboxes::is_obeyed).
+/// An operator's order to ban a journal, or to lift its ban.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BanOrder {
-    /// Whether this relay has raised the number for it.
+    /// What the journal is to be.
+    pub is_banned: bool,
+    /// When the operator first gave it, by his own clock and since 1970.
+    pub given_ms: u64,
+}
+
+/// An order that one relay has taken, and whose round has yet to be [judged](Mailboxes::is_obeyed).
+pub struct TakenOrder {
+    /// Whether this relay has banned the journal for it, or has lifted the ban.
     pub is_change: bool,
     id: JournalId,
     number: u64,
@@ -29,7 +40,7 @@ pub(super) struct BanNumbers {
     copying: Mutex<()>,
 }
 
-impl BanOrder {
+impl TakenOrder {
     /// Whether its round has yet to end.
     pub fn waits(&self) -> bool {
         self.stake.outcome().is_none()
@@ -38,16 +49,21 @@ impl BanOrder {
 
 impl Mailboxes {
     /// Bans a journal or lifts its ban, unless this is no relay of the cell that holds it. Commit the due cells after it.
-    pub fn order_ban(&self, id: JournalId, is_banned: bool, now: Time) -> Result<Option<BanOrder>> {
+    pub fn order_ban(
+        &self,
+        id: JournalId,
+        order: BanOrder,
+        now: Time,
+    ) -> Result<Option<TakenOrder>> {
         if !self.leads(id) {
             return Ok(None);
         }
         self.locked(id, |mailbox| {
             let taken = mailbox.look(self, now, |mailbox, Replica { journal, rows, .. }| {
-                let is_change = mailbox.set_banned((journal, rows), (self, now), is_banned)?;
+                let is_change = mailbox.set_banned((journal, rows), (self, now), order)?;
                 Ok((is_change, Slip::load(rows)?.bans()))
             })?;
-            let order = |((is_change, number), stake)| BanOrder { is_change, id, number, stake };
+            let order = |((is_change, number), stake)| TakenOrder { is_change, id, number, stake };
             Ok(taken.zip(self.join_round(id)).map(order))
         })
     }
@@ -55,7 +71,7 @@ impl Mailboxes {
     /// Whether two sites have synced the order's number, and no higher one had been confirmed. If not, give it again.
     pub fn is_obeyed(
         &self,
-        BanOrder { id, number, stake, .. }: &BanOrder,
+        TakenOrder { id, number, stake, .. }: &TakenOrder,
         now: Time,
     ) -> Result<bool> {
         let is_current = stake.outcome() == Some(Outcome::Kept) && !stake.is_doubted();

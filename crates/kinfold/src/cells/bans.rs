@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use itertools::Itertools;
-use kinfold_core::{JournalId, Mailboxes};
+use kinfold_core::{BanOrder, JournalId, Mailboxes};
 use serde::{Deserialize, Serialize};
 
 use super::Operator;
@@ -19,9 +19,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Order {
+pub(crate) struct Question {
     pub journal: JournalId,
-    pub is_banned: bool,
+    pub order: BanOrder,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -33,7 +33,9 @@ pub(crate) struct Answer {
 impl Operator {
     /// Bans a journal, or lifts its ban, and says whether that changed anything. It returns once two sites have synced that.
     pub async fn set_banned(&mut self, journal: JournalId, is_banned: bool) -> Result<bool> {
-        let order = serde_json::to_vec(&Order { journal, is_banned });
+        let given_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
+        let order =
+            serde_json::to_vec(&Question { journal, order: BanOrder { is_banned, given_ms } });
         let order = order.map_err(|error| Error::Io(error.to_string()))?;
         let (asker, start, mut is_change) = (Asker::new(&self.secret), Instant::now(), false);
         loop {

@@ -7,7 +7,7 @@ use super::{Mailbox, Replica};
 use crate::journal::Journal;
 use crate::relay::objects::{Spot, set_aside_from};
 use crate::relay::slip::{RuledOut, Slip};
-use crate::relay::{Mailboxes, forgetting};
+use crate::relay::{BanOrder, Mailboxes, forgetting};
 use crate::rows::Rows;
 use crate::sync::{Access, proposed_phones};
 use crate::{Result, Time};
@@ -59,20 +59,17 @@ impl Mailbox {
         Ok(())
     }
 
-    /// Takes an operator's order, in a cell. Returns whether that changes anything.
+    /// Takes an operator's order, in a cell. Returns whether that bans the journal, or lifts its ban.
     pub fn set_banned(
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
         (relay, now): (&Mailboxes, Time),
-        is_banned: bool,
+        order: BanOrder,
     ) -> Result<bool> {
         let Some(cell) = InCell::of(relay, now) else { return Ok(false) };
-        if self.follow_bans((journal, rows), cell)? == is_banned {
-            return Ok(false);
-        }
-        let change = if is_banned { Slip::ban } else { Slip::lift_ban };
-        self.change_goods((journal, rows), cell, |slip| change(slip, cell.author()))?;
-        self.follow_bans((journal, rows), cell).map(|_| true)
+        let was_banned = self.follow_bans((journal, rows), cell)?;
+        self.change_goods((journal, rows), cell, |slip| slip.obey(order, cell.author()))?;
+        self.follow_bans((journal, rows), cell).map(|is_banned| is_banned != was_banned)
     }
 
     /// Gives the slip and this relay's copy the higher of their numbers. Returns whether the journal is banned.

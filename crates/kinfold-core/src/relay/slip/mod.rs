@@ -26,6 +26,7 @@ pub(super) use self::counts::Author;
 use self::gaps::Filling;
 pub(super) use self::gaps::Openings;
 use super::absence::Placing;
+use super::bans::BanOrder;
 use super::objects::Spot;
 use crate::ids::encode;
 use crate::rows::{RowKey, Rows, Table};
@@ -44,7 +45,7 @@ pub(super) struct Slip {
     pub listed: Option<Listed>,
     /// The operator's pass, with which the mailbox was founded. Or the service's own, if a twin's list admits the journal.
     pub pass: Option<Pass>,
-    /// How often the journal has been banned and admitted again. It is odd while the journal is banned.
+    /// Each [order](Self::obey) raises it. It is odd while the journal is banned.
     bans: u64,
     /// How often all its facts have had to go.
     fresh_starts: u64,
@@ -154,6 +155,17 @@ impl Slip {
             self.bans = self.bans.saturating_add(1);
             self.gaps.open(Gap::Lost, author);
         }
+    }
+
+    /// The number is at least the order's time, even if nothing else changes. So it wins over an earlier order that
+    /// only a twin has taken.
+    pub fn obey(&mut self, BanOrder { is_banned, given_ms }: BanOrder, author: Author) {
+        if is_banned {
+            self.ban(author)
+        } else {
+            self.lift_ban(author)
+        }
+        self.bans = self.bans.max(given_ms << 1 | u64::from(is_banned));
     }
 
     /// Takes a higher number from a relay's copy. With no goods to drop it opens no gap, since twins may have lifted that ban.

@@ -8,7 +8,7 @@ use kinfold_core::CELL_WAIT_MS;
 use tokio::time::{Instant, sleep};
 
 use super::Context;
-use crate::cells::bans::{Answer, Order, write_copy};
+use crate::cells::bans::{Answer, Question, write_copy};
 use crate::net::Reader;
 use crate::relay::guest::{Watched, commit_if_due};
 
@@ -17,10 +17,10 @@ const POLL: Duration = Duration::from_millis(10);
 impl Context {
     /// Replies once the order's round has ended, or has taken too long.
     pub(super) async fn take_ban(&self, mut reader: Reader) -> io::Result<Infallible> {
-        let Order { journal, is_banned } = serde_json::from_slice(&reader.next_frame().await?)?;
+        let Question { journal, order } = serde_json::from_slice(&reader.next_frame().await?)?;
         let (Self { service, opening, .. }, waits) = (self.clone(), &self.service.waits);
         let give = move || {
-            let order = opening.mailboxes.order_ban(journal, is_banned, service.clock.now());
+            let order = opening.mailboxes.order_ban(journal, order, service.clock.now());
             commit_if_due(&service, &opening);
             Watched(service).report(order)
         };

@@ -7,6 +7,7 @@ use stateright::Property;
 use super::super::{RuledOut, Slip};
 use super::*;
 use crate::ids::{decode, encode};
+use crate::relay::BanOrder;
 
 #[test]
 fn what_must_go_stays_gone_and_leaves_a_gap() {
@@ -14,6 +15,14 @@ fn what_must_go_stays_gone_and_leaves_a_gap() {
         assert!(holds(Drops { cause, ..RULES }));
         assert!(holds(Drops { cause, events: 2, has_snapshot: true, ..RULES }));
     }
+}
+
+#[test]
+fn an_order_that_was_given_up_undoes_no_later_one() {
+    let rules = Drops { has_right_clock: true, ..RULES };
+    assert!(holds(rules));
+    assert!(holds(Drops { events: 2, has_snapshot: true, ..rules }));
+    assert!(!holds(Drops { without: Without::TheOrdersTime, ..rules }));
 }
 
 #[test]
@@ -35,11 +44,18 @@ struct Drops {
     /// How often a relay drops the fact, or an operator gives an order.
     events: u8,
     has_snapshot: bool,
+    /// Then the operator may give an order up. Otherwise his clock stands still.
+    has_right_clock: bool,
     without: Without,
 }
 
-const RULES: Drops =
-    Drops { cause: Cause::Ban, events: 3, has_snapshot: false, without: Without::Nothing };
+const RULES: Drops = Drops {
+    cause: Cause::Ban,
+    events: 3,
+    has_snapshot: false,
+    has_right_clock: false,
+    without: Without::Nothing,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Cause {
@@ -57,6 +73,8 @@ enum Without {
     RefusingOlderGoods,
     /// An order is obeyed only if its round has brought no higher number.
     CheckingTheNumber,
+    /// An order's number is at least its time.
+    TheOrdersTime,
     /// A relay that starts takes the number from its copy.
     Copy,
     /// A lost body sets aside only what lies in that object, and is no fresh start.
@@ -157,7 +175,8 @@ impl Model for Drops {
         for at in (0..3).filter(|_| state.events < self.events) {
             match self.cause {
                 Cause::Ban => {
-                    steps.extend((at == 0 && state.is_obeyed).then_some(Step::ChangeMind))
+                    let may_change = state.is_obeyed || self.has_right_clock;
+                    steps.extend((at == 0 && may_change).then_some(Step::ChangeMind))
                 }
                 _ => steps
                     .extend((state.relays[at].body == Some(Body::Bad)).then_some(Step::Drop(at))),
@@ -191,8 +210,10 @@ impl Model for Drops {
                 next.events += 1;
             }
             Step::Order(at, twin) => {
-                let change = if state.is_wanted { Slip::ban } else { Slip::lift_ban };
-                next.relays[at].change(|slip| change(slip, author(at)));
+                let has_time = self.has_right_clock && self.without != Without::TheOrdersTime;
+                let given_ms = if has_time { state.events.into() } else { 0 };
+                let order = BanOrder { is_banned: state.is_wanted, given_ms };
+                next.relays[at].change(|slip| slip.obey(order, author(at)));
                 let number = next.relays[at].slip().bans();
                 if let Some(twin) = twin {
                     next = self.next_state(&next, Step::Merge { to: twin, from: at })?;

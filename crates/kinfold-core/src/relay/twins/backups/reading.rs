@@ -134,6 +134,10 @@ impl Mailboxes {
     }
 
     fn check_sure(&self) -> Result<()> {
+        if self.awaits_imports() {
+            let why = "the service awaits an import, so a backup would lack that mail. End the imports first";
+            return Err(Error::Invalid(why.into()));
+        }
         let state = self.reviewed_state(twins_of(self)?);
         match (state.disk.certainty, state.twins.values().any(Twin::is_sure_and_in_reach)) {
             (Certainty::Sure, true) => Ok(()),

@@ -1,13 +1,19 @@
 //! A backup has all that was confirmed, and a restore harms nothing that is newer.
 
+use super::drops::BAN;
 use super::objects::{HAUL_MS, with_bucket};
 use super::*;
-use crate::backup::{Clerk, Entry, Listed, Reply, Request, Source};
+use crate::backup::{Clerk, Entry, FileReader, FileWriter, Listed, Reply, Request, Source};
 use crate::limits::BACKUP_MAILBOXES_MAX;
+use crate::proposal::{Compaction, Span};
+use crate::relay::BanOrder;
 use crate::relay::mailbox::Replica;
 use crate::relay::slip::{Author, Slip};
 
-const ALL: Request = Request::List(JournalId([0; 32]), JournalId([u8::MAX; 32]));
+pub(super) const ALL: Request = Request::List(JournalId([0; 32]), JournalId([u8::MAX; 32]));
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/snapshots/backup-of-cells-1");
+const FIXTURE_KEY: [u8; 32] = [1; 32];
 
 impl Trio {
     pub(super) fn clerk(&mut self, site: Site, request: Request) -> Clerk {
@@ -154,7 +160,7 @@ fn a_list_comes_in_parts_that_leave_nothing_out() {
         ids.insert(JournalId(id));
     }
     let now = trio.now();
-    ids.iter().for_each(|id| drop(trio.relay(A).mailboxes().order_ban(*id, true, now).unwrap()));
+    ids.iter().for_each(|id| drop(trio.relay(A).mailboxes().order_ban(*id, BAN, now).unwrap()));
     trio.run(2_000);
     let (mut first, last, mut parts) = (JournalId([0; 32]), JournalId([u8::MAX; 32]), Vec::new());
     while first != last {
@@ -180,6 +186,31 @@ fn saves_go_on_amid_a_backup_and_a_mailbox_that_drops_its_goods_begins_again() {
     let mut new = Trio::new();
     assert_eq!(new.restore(A, &backup), whole());
     assert_eq!(new.refuses(&people), [true; 3]);
+}
+
+#[test]
+fn a_compaction_amid_a_backup_leaves_it_whole() {
+    let people = People::new(1);
+    for dropped in [Span { first: 1, count: 30 }, Span { first: 2, count: 30 }] {
+        let (mut old, (goods, head)) = (Trio::with(&people), chunks(&people, 40));
+        old.upload(A, &people, goods);
+        old.run(2_000);
+        let mut clerk = old.clerk(A, Request::Read(vec![people.id]));
+        let Reply::Entries(mut backup) = old.next_reply(&mut clerk) else {
+            panic!("it has refused")
+        };
+        let compaction =
+            Compaction { terms: Compaction::UNASKED, logs: vec![(head, vec![dropped])] };
+        old.commit_all(&people, [Change::Compact(compaction), Change::ReleaseAll(vec![1])]);
+        backup.extend(old.answer(&mut clerk).0);
+        assert!(backup.iter().map(Entry::bytes).sum::<usize>() < 40 * CHUNK_BYTES);
+        let mut new = Trio::new();
+        assert_eq!(new.restore(A, &backup), whole());
+        assert!(new.holds(A, &people, head));
+        let bytes =
+            |trio: &mut Trio| trio.backup(A, &people).iter().map(Entry::bytes).sum::<usize>();
+        assert_eq!([&mut old, &mut new].map(|trio| bytes(trio) / CHUNK_BYTES), [10; 2]);
+    }
 }
 
 #[test]
@@ -247,6 +278,16 @@ fn a_restore_lifts_no_ban_and_brings_no_deleted_journal_back() {
 }
 
 #[test]
+fn a_restore_does_not_bring_back_a_ban_that_a_new_service_has_lifted() {
+    let people = People::new(1);
+    let ((mut old, _), (mut new, head)) = (Trio::with_save(&people), Trio::with_save(&people));
+    assert!(old.obeys(A, &people, BanOrder { is_banned: true, given_ms: 1 }));
+    assert!(new.obeys(A, &people, BanOrder { is_banned: false, given_ms: 2 }));
+    assert_eq!(new.restore(B, &old.backup(A, &people)), whole());
+    assert_eq!((new.refuses(&people), new.synced_copies(&people, head)), ([false; 3], 3));
+}
+
+#[test]
 fn a_forged_page_is_refused_and_its_mailbox_named() {
     let people = People::new(1);
     let (mut old, (mut run, _)) = (Trio::with(&people), people.run(0, None, &[], &[1]));
@@ -286,4 +327,41 @@ fn a_photo_comes_back_by_its_place_and_the_warrant_for_its_object_is_withdrawn()
     assert_eq!(bucket.state().objects, objects);
     let phone = new.fetch(A, &people);
     assert!(new.was_shown(phone, &people, head));
+}
+
+/// One identity has an acknowledged note and a photo in the bucket, and another is banned.
+#[test]
+#[ignore = "writes the fixture of a new format"]
+fn write_fixture() {
+    let (people, banned) = (People::new(1), People::new(2));
+    let (mut old, (note, head)) = (with_bucket(&people).0, save(&people, 1, None, 1));
+    let receipts = (0..3).map(|by| Message::Statement(people.receipt(by, 0, 1, &[head])));
+    assert!(old.upload(A, &people, [note]) && old.upload(A, &people, receipts));
+    old.give(A, &people, chunks(&people, 20).0);
+    old.run(HAUL_MS);
+    assert!(old.obeys(A, &banned, BanOrder { is_banned: true, given_ms: 1_800_000_000_000 }));
+    let (file, key) = (std::fs::File::create_new(FIXTURE), SigningSecret::from_bytes(FIXTURE_KEY));
+    let mut writer = FileWriter::new(file.unwrap(), &key, [0; 8]).unwrap();
+    [people, banned].iter().for_each(|it| writer.write(old.backup(B, it)).unwrap());
+    writer.finish(1_800_000_000, 1).unwrap();
+}
+
+#[test]
+fn a_stored_backup_of_the_first_format_restores() {
+    let (file, key) = (std::fs::File::open(FIXTURE), SigningSecret::from_bytes(FIXTURE_KEY));
+    let (people, mut reader) = (People::new(1), FileReader::new(file.unwrap(), &key).unwrap());
+    let entries = Vec::from_iter(std::iter::from_fn(|| reader.next_entries().unwrap()).flatten());
+    assert_eq!(reader.summary().map(|it| (it.generation, it.tally.mailboxes)), Some((1, 2)));
+
+    let mut new = Trio::new();
+    assert!(matches!(new.restore(A, &entries), Reply::Invalid(why) if why.contains("[bucket]")));
+    new.bucket = Some(MemoryBucket::default());
+    Site::ALL.into_iter().for_each(|site| new.restart(site));
+    new.run(MOMENT_MS);
+    assert_eq!(new.restore(A, &entries), whole());
+    let heads = [save(&people, 1, None, 1).1, chunks(&people, 20).1];
+    assert!(heads.iter().all(|head| new.holds(A, &people, *head)));
+    let (phone, receipt) = (new.fetch(A, &people), people.receipt(2, 0, 1, &heads[..1]));
+    assert!(new.has_heard(phone, |it| matches!(it, Message::Statement(it) if *it == receipt)));
+    assert_eq!(new.refuses(&People::new(2)), [true; 3]);
 }

@@ -3,13 +3,20 @@
 use super::*;
 use crate::fact::Run;
 use crate::proposal::{Compaction, Span};
-use crate::relay::PassTerms;
+use crate::relay::{BanOrder, PassTerms};
+
+pub(super) const BAN: BanOrder = BanOrder { is_banned: true, given_ms: 0 };
 
 impl Trio {
-    /// Gives one relay an order once, and says whether it is obeyed in a moment.
+    /// An order of an operator whose clock stands still.
     pub(super) fn order(&mut self, site: Site, people: &People, is_banned: bool) -> bool {
+        self.obeys(site, people, BanOrder { is_banned, ..BAN })
+    }
+
+    /// Gives one relay an order once, and says whether it is obeyed in a moment.
+    pub(super) fn obeys(&mut self, site: Site, people: &People, order: BanOrder) -> bool {
         let now = self.now();
-        let order = self.relay(site).mailboxes().order_ban(people.id, is_banned, now);
+        let order = self.relay(site).mailboxes().order_ban(people.id, order, now);
         self.run(MOMENT_MS);
         self.relay(site).mailboxes().is_obeyed(&order.unwrap().unwrap(), now).unwrap()
     }
@@ -28,7 +35,11 @@ impl Trio {
         (trio, head)
     }
 
-    fn commit_all(&mut self, people: &People, changes: impl IntoIterator<Item = Change>) {
+    pub(super) fn commit_all(
+        &mut self,
+        people: &People,
+        changes: impl IntoIterator<Item = Change>,
+    ) {
         let mut epoch = people.genesis.begin().unwrap();
         for change in changes {
             let goods;
@@ -106,6 +117,21 @@ fn an_order_that_no_twin_has_confirmed_undoes_no_later_one() {
     }
     trio.rejoin(B);
     assert_eq!(trio.refuses(&people), [false; 3]);
+}
+
+#[test]
+fn nor_does_it_undo_a_later_one_that_has_changed_nothing() {
+    let people = People::new(1);
+    for is_banned in [true, false] {
+        let (mut trio, head) = Trio::with_save(&people);
+        assert!(trio.obeys(A, &people, BanOrder { is_banned, given_ms: 1 }));
+        trio.isolate(B);
+        assert!(!trio.obeys(B, &people, BanOrder { is_banned: !is_banned, given_ms: 2 }));
+        assert!(trio.obeys(A, &people, BanOrder { is_banned, given_ms: 3 }));
+        trio.rejoin(B);
+        assert_eq!(trio.refuses(&people), [is_banned; 3]);
+        assert_eq!(trio.synced_copies(&people, head), if is_banned { 0 } else { 3 });
+    }
 }
 
 #[test]

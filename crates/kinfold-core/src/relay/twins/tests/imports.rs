@@ -1,5 +1,6 @@
 //! No answer is current while an old relay may have mail that the cell lacks.
 
+use super::backups::ALL;
 use super::certainty::OUT_MS;
 use super::objects::{HAUL_MS, with_bucket};
 use super::*;
@@ -231,4 +232,13 @@ fn whatever_is_killed_a_current_answer_has_the_mail_of_both_old_relays() {
         trio.run(OUT_MS);
         assert!(Site::ALL.into_iter().all(|site| check(&mut trio, site)), "seed {seed}");
     }
+}
+
+#[test]
+fn a_backup_is_refused_at_once_while_an_import_is_awaited() {
+    let mut trio = Trio::new();
+    trio.await_only(&OLD[..1]);
+    assert!(matches!(trio.request(A, ALL).1, Reply::Invalid(why) if why.contains("import")));
+    trio.await_only(&[]);
+    assert!(matches!(trio.request(A, ALL).1, Reply::Listed(_)));
 }

@@ -1,6 +1,7 @@
 //! Empty disks whose twins restart before they have filled them.
 
 use super::certainty::OUT_MS;
+use super::drops::BAN;
 use super::*;
 use crate::limits::TWIN_WRITE_OFF_MAILBOXES;
 use crate::relay::slip::Slip;
@@ -99,7 +100,7 @@ fn a_write_off_that_a_crash_cuts_short_leaves_the_disk_new_and_misses_no_mailbox
     let mut trio = Trio::new();
     let now = trio.now();
     // A ban is the cheapest way to a mailbox, and opens a gap of B's.
-    all.iter().for_each(|id| drop(trio.relay(B).mailboxes().order_ban(*id, true, now).unwrap()));
+    all.iter().for_each(|id| drop(trio.relay(B).mailboxes().order_ban(*id, BAN, now).unwrap()));
     trio.run(MOMENT_MS);
     Site::ALL.into_iter().for_each(|site| trio.kill(site));
     trio.disks[0].wipe();
