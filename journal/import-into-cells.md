@@ -20,6 +20,11 @@ Such a founding now vouches only for the relays that have stopped. The price is 
 Guardians' words count for nothing during the wait, since the old relay may take saves afterwards. And no object is condemned, since a mailbox that names it may be yet to come.
 
 A mailbox that was current on the cells **before** the first import stays so, whatever the old relay's had. That is wrong only if phones used the cells, went back to the old relay, and that one then lost their saves.
+`return-to-old-relay-hides-save` shows it. A new generation at the first import would cure it, but every journal that only the cells have known would then need three guardians.
+
+**Rot near the end of an old relay's log** took a mailbox back unnoticed, and the import vouched for it (`rotten-log-comes-in-as-current`). A lone relay learns of that from phones' stamps, and a cell does not.
+A record that cannot be read names no mailbox, so an import whose replay has stepped over one now vouches for none. The price is that a write which a crash has torn costs the same refill.
+A log that was cut off just between two records still shows nothing.
 
 The rules were tested and not modelled. `whatever_is_killed_a_current_answer_has_the_mail_of_both_old_relays` plays 40 seeds of kills and old disks.
 Each of nine conditions was left out in turn, and a test failed for each. One of those tests was added because its condition had none.

@@ -62,6 +62,8 @@ pub struct FileDepot {
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
     stint: OnceLock<Stint>,
+    /// Whether its opening has stepped over what may have been a record, of a bin that it cannot name.
+    has_skipped: bool,
     headroom: headroom::Headroom,
 }
 
@@ -94,10 +96,11 @@ impl FileDepot {
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
         let has_unnamed = snapshot.as_ref().is_some_and(|it| it.is_damaged);
+        let mut has_skipped = false;
         let (salt, shards, mut saved) = match snapshot {
             Some(Snapshot { salt, mut shards, saved, is_old, .. }) => {
                 for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
-                    replay(segment, saved.start, salt, &mut shards)?;
+                    has_skipped |= replay(segment, saved.start, salt, &mut shards)?;
                 }
                 let shards = Vec::from_iter(shards.into_iter().map(|(shard, _)| Mutex::new(shard)));
                 let saved = if is_old && !log.folder.is_read_only {
@@ -139,6 +142,7 @@ impl FileDepot {
             shared: Arc::new(shared),
             saved: Mutex::new(saved),
             stint: OnceLock::new(),
+            has_skipped,
             headroom,
         })
     }
@@ -379,30 +383,33 @@ fn term(name: Name, entry: Option<&Entry>) -> u64 {
 }
 
 /// Applies a segment's records from position `from` on. It steps over what a power loss tore and
-/// over damage, so each costs only the bins whose records it hit.
+/// over damage, so each costs only the bins whose records it hit. Returns whether it has met either.
 fn replay(
     segment: &Segment,
     from: u64,
     salt: u64,
     shards: &mut [(Shard, u64)],
-) -> Result<(), DiskError> {
+) -> Result<bool, DiskError> {
     segment.doubt();
     let from = from.max(segment.start);
     let bytes = segment.read_to_end(from)?;
-    let mut done = 0;
+    let (mut done, mut run_bytes, mut has_skipped) = (0, 0, false);
     while done < bytes.len() {
         let at = from + done as u64;
         let Some((header, start)) = Header::decode(&bytes[done..], salt ^ at) else {
-            done += 1;
+            // Each start writes one zero, and a record is longer than its name.
+            has_skipped |= bytes[done] != 0 || run_bytes > size_of::<Name>();
+            (done, run_bytes) = (done + 1, run_bytes + 1);
             continue;
         };
+        run_bytes = 0;
         let (shard, end) = &mut shards[header.name.shard()];
         if at >= *end && header.fits(shard) {
             header.apply(shard, at + start as u64);
         }
         done += start + header.piece_bytes.iter().map(|bytes| *bytes as usize).sum::<usize>();
     }
-    Ok(())
+    Ok(has_skipped)
 }
 
 fn lost() -> DiskError {

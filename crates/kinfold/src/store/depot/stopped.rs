@@ -42,6 +42,12 @@ impl StoppedFolder {
         let sectors = Arc::new(Sectors::open(&Folder::open(_scratch.path())?)?);
         let (number, is_copy) = stint::last(&folder, &sectors, stint::noted(note)?)?;
         let depot = FileDepot::of(folder, sectors)?;
+        // Any mailbox may have gone back, which only the stamps of phones would show, and cells heed none.
+        // Under another number all are out of date, as in a folder that was put back.
+        if depot.has_skipped {
+            tracing::warn!(folder = %data.display(), "the log is damaged or torn, so all mailboxes are out of date");
+        }
+        let number = if depot.has_skipped { !number } else { number };
         depot.stint.get_or_init(|| Stint { folder: number, id: 0 });
         let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), CACHE_BYTES, 1);
         Ok(Self { mailboxes, is_copy, _old: None, _scratch })

@@ -5,7 +5,7 @@ use super::objects::{HAUL_MS, with_bucket};
 use super::*;
 use crate::backup::{Clerk, Entry, FileReader, FileWriter, Listed, Reply, Request, Source};
 use crate::limits::BACKUP_MAILBOXES_MAX;
-use crate::proposal::{Compaction, Span};
+use crate::proposal::Span;
 use crate::relay::BanOrder;
 use crate::relay::mailbox::Replica;
 use crate::relay::slip::{Author, Slip};
@@ -53,7 +53,7 @@ impl Trio {
         listed
     }
 
-    fn backup(&mut self, site: Site, people: &People) -> Vec<Entry> {
+    pub(super) fn backup(&mut self, site: Site, people: &People) -> Vec<Entry> {
         let (entries, last) = self.request(site, Request::Read(vec![people.id]));
         assert_eq!(last, Reply::Done);
         entries
@@ -199,9 +199,7 @@ fn a_compaction_amid_a_backup_leaves_it_whole() {
         let Reply::Entries(mut backup) = old.next_reply(&mut clerk) else {
             panic!("it has refused")
         };
-        let compaction =
-            Compaction { terms: Compaction::UNASKED, logs: vec![(head, vec![dropped])] };
-        old.commit_all(&people, [Change::Compact(compaction), Change::ReleaseAll(vec![1])]);
+        old.compact(&people, head, dropped);
         backup.extend(old.answer(&mut clerk).0);
         assert!(backup.iter().map(Entry::bytes).sum::<usize>() < 40 * CHUNK_BYTES);
         let mut new = Trio::new();

@@ -35,11 +35,18 @@ impl Trio {
         (trio, head)
     }
 
-    pub(super) fn commit_all(
-        &mut self,
-        people: &People,
-        changes: impl IntoIterator<Item = Change>,
-    ) {
+    /// Settles `head`, and drops these bodies below it.
+    pub(super) fn compact(&mut self, people: &People, head: Head, dropped: Span) {
+        let (epoch, logs) = (people.genesis.begin().unwrap(), vec![(head, vec![dropped])]);
+        let change = Change::Compact(Compaction { terms: Compaction::UNASKED, logs });
+        let (proposal, said) = people.propose(&epoch, change);
+        let closings = (0..3).map(|by| people.closing(by, &epoch, &proposal, &[head]));
+        assert!(self.upload(A, people, [said].into_iter().chain(closings).map(Message::Statement)));
+        let next = epoch.follow(&proposal).unwrap();
+        assert!(self.upload(A, people, agreement(people, &next, Change::ReleaseAll(vec![1])).0));
+    }
+
+    fn commit_all(&mut self, people: &People, changes: impl IntoIterator<Item = Change>) {
         let mut epoch = people.genesis.begin().unwrap();
         for change in changes {
             let goods;

@@ -9,6 +9,7 @@ use crate::backup::{Entry, Reply, Request, Source};
 use crate::crypto::Rng;
 use crate::import::OldStore;
 use crate::layout::OldRelay;
+use crate::proposal::Span;
 use crate::relay::forgetting::start_again;
 use crate::relay::mailbox::Replica;
 
@@ -160,6 +161,25 @@ fn an_import_leaves_out_what_the_cell_holds_whichever_is_ahead() {
         bytes / CHUNK_BYTES
     });
     assert_eq!(sent, [3, 1, 0, 0]);
+}
+
+#[test]
+fn a_compaction_between_two_imports_comes_across() {
+    for earlier in [4, 8] {
+        let (people, mut trio) = (People::new(1), Trio::new());
+        let (goods, head) = chunks(&people, 8);
+        let mut old = old_relay(&people, goods);
+        trio.await_only(&OLD);
+        assert!(
+            trio.import((OLD[0], &mut old_relay(&people, chunks(&people, earlier).0)), &people)
+        );
+        old.compact(&people, head, Span { first: 1, count: 6 });
+        assert!(trio.import((OLD[1], &mut old), &people));
+        trio.await_only(&[]);
+        assert!(trio.holds(B, &people, head) && trio.gap_at(B, &people).is_none());
+        let bytes: usize = trio.backup(B, &people).iter().map(Entry::bytes).sum();
+        assert_eq!(bytes / CHUNK_BYTES, 2);
+    }
 }
 
 #[test]

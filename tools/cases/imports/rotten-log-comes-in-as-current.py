@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""If rot near the end of an old relay's log has cost an acknowledged save, no wake catches up without it after the import."""
+
+import glob
+import os
+import shutil
+import sys
+
+import links
+from cell import GUARDIANS, becomes_whole, change, found_family, has, listens, save, service
+from links import CONTROL, D, need, wake
+
+links.start_relays(1, proxied=False)
+found_family()
+log = max(glob.glob(f"{D}/r0/data/mailboxes/log-*"))
+end = os.path.getsize(log)
+need(save("ann", "later") and not any(wake(*GUARDIANS, "ann")), "the save is acknowledged")
+links.relay_down(0)
+if not CONTROL:
+    with open(log, "r+b") as file:
+        file.seek(end)
+        file.write(b"rot")
+
+listens["a0"] = links.contacts[0].split("@")[1]
+os.mkdir(f"{D}/service")
+shutil.copy(f"{D}/r0/relay.key", f"{D}/service/service.key")
+change(["a0", "b0", "c0"])
+need(becomes_whole(), "the cell is whole")
+done = service("import", f"{D}/r0/relay.toml", "--relay", links.contacts[0])
+need(done.returncode in (0, 4), done.stderr)
+if wake("tablet") == [0] and not has("tablet", "later"):
+    sys.exit("it has caught up without the save")
+wake(*GUARDIANS)
+sys.exit(0 if wake("tablet") == [0] and has("tablet", "later") else "guardians do not fill it")
