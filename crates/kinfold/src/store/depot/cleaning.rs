@@ -63,10 +63,9 @@ impl Shared {
         }
         let bytes: u64 = all.iter().map(|segment| segment.dead_bytes()).sum();
         let bytes_max = self.log.live_bytes() / 2 + 2 * SEGMENT_BYTES_MIN;
-        let mut excess = bytes.saturating_sub(bytes_max);
         let further = (FURTHER_SEGMENTS * self.log.full_bytes()).min(bytes_max / 2);
-        let is_begun = excess > 0 || self.is_cleaning.load(Relaxed);
-        let mut wanted = if is_begun { bytes.saturating_sub(bytes_max - further) } else { 0 };
+        let is_begun = bytes > bytes_max || self.is_cleaning.load(Relaxed);
+        let mut excess = if is_begun { bytes.saturating_sub(bytes_max - further) } else { 0 };
         let mut moved_bytes_full = MOVED_BYTES_FULL;
         if self.log.reserve.is_spent() {
             // All that is dead should go, and there is room to move one segment's pieces at most.
@@ -74,17 +73,17 @@ impl Shared {
             (excess, moved_bytes_full) = (bytes, 1);
         }
         all.sort_by_cached_key(|it| it.live_bytes() * 1024 / it.bytes().max(1));
-        let (mut moved, mut goes_on) = (0, false);
+        let mut moved = 0;
         let is_needed = |segment: &Arc<Segment>| {
-            let is_cheap = segment.live_bytes() <= segment.dead_bytes();
-            let is_needed = excess > 0 || (wanted > 0 && is_cheap);
-            goes_on = is_needed && moved >= moved_bytes_full;
-            [excess, wanted] = [excess, wanted].map(|it| it.saturating_sub(segment.dead_bytes()));
-            moved += segment.live_bytes();
-            is_needed && !goes_on
+            let is_needed = excess > 0 && moved < moved_bytes_full;
+            if is_needed {
+                excess = excess.saturating_sub(segment.dead_bytes());
+                moved += segment.live_bytes();
+            }
+            is_needed
         };
         let emptiest = Vec::from_iter(all.into_iter().take_while(is_needed));
-        self.is_cleaning.store(goes_on, Relaxed);
+        self.is_cleaning.store(excess > 0 && moved >= moved_bytes_full, Relaxed);
         if emptiest.iter().any(|segment| segment.end() == self.log.end()) {
             self.log.close_last();
         }
