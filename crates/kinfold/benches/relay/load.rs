@@ -117,7 +117,7 @@ pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Dura
 
 /// A number from 0 up to `end`, at random.
 pub fn below(end: u64) -> u64 {
-    getrandom::u64().unwrap() % end
+    getrandom::u64().unwrap() % end.max(1)
 }
 
 async fn converse(
