@@ -137,6 +137,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
 - [A relay's threads](relay-threads.md)
 - [A returning guardian in the relay's own process](a-returning-guardian.md)
+- [A relay whose mailboxes are old](old-mailboxes.md)
 - [Reaching 60 mailboxes over two connections](routing.md)
 - [The storm on few relays](storm-on-few-relays.md)
 - [Many relays on one mailbox: the swap and the barrier](swap-and-barrier.md)

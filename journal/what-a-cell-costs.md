@@ -17,3 +17,5 @@ The two commits ran in turns on 32 cores that did nothing else. The figures are 
 Both targets are missed. Nothing had been tuned or profiled at that commit.
 
 The guardians were served sooner: 800 of them, eight at a time, took 4.6 to 4.9 s against 9.3 to 9.9 s. The slowest took 63 to 70 ms against 198 to 235 ms.
+
+[A later entry](old-mailboxes.md) has the first profile of a cell, and what was changed after it.
