@@ -14,7 +14,7 @@ No benchmark aged a relay's mailboxes. `--bench life` does, with real phones, an
 ## All together
 
 All figures are from builds without link-time optimisation, on a machine with two or three times as much work as cores. That adds about a third to CPU times, so only runs side by side compare.
-Each is one run. These two relays shared one core, with mailboxes of 45 days:
+Each is one run. These two relays shared one core, with mailboxes of 45 days and the first version of the long cleaning:
 
 | | Before | After | Aim |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ The first three and the lone relay's pace were measured in earlier trials on 0.9
 | **What is half due leaves the head whenever that is written anyway.** | A head takes 57 KB in place of 68, and a day's log 231 KB in place of 271. The puppets' guardian on a cell: 16.3 to 14.8 ms. | 8% more reads for a returning guardian |
 | **A cell commits once in 15 ms,** and not 10. | A save on a cell: 1.32 to 1.21 ms, at 700 a second | Under load each round waits up to 5 ms longer. With 20 ms a save took 1.14. |
 | **So does a lone relay,** unless one mailbox has had the last two commits to itself. | 6% of a day. On the loaded machine nothing, since slow syncs gather by themselves. | Up to 15 ms for each confirmation, above 66 commits a second |
-| **Cleaning goes on for 16 segments more** than it must. | After a year, a person's day adds 226 KB to the log in place of about 345. In the test it moves less than half as much. | It comes in bursts. The files stay within the same bound. |
+| **Cleaning goes on for 16 segments more** than it must. | After a year, a person's day adds about 245 KB to the log in place of about 345. In the test it moves less than half as much. | It comes in bursts. The files stay within the same bound. |
 | A patch's search steps over bytes that differ. A sync copies no list of segments. A cached head is read without hints. A run's index is decoded in place. | They had been 3%, 1%, under 1% and under 1% of the profile. Not timed apart. | None |
 
 ### Why cleaning moved facts again and again
@@ -48,7 +48,7 @@ A fifth of what a relay writes lasts. The files may be one and a half times what
 and such a segment soon had to be cleaned again. A long stretch fills segments with lasting pieces alone.
 
 The first version went on only while segments were at least half dead. That halved the moves in a new log, and gained nothing in one that was already mixed: 336 and 355 KB a day in two months.
-Without that condition the mixed log took 364 KB a day for one month, and then 226.
+Without that condition the mixed log took 364 KB a day for one month, and then 226 and 264.
 
 ## What was not worth it
 
@@ -62,7 +62,7 @@ Without that condition the mixed log took 364 KB a day for one month, and then 2
 
 ## Where the rest goes
 
-The profile is flat, and mostly waits for memory: a handshake takes 0.46 ms on a relay that was idle, and its arithmetic a third of that.
+The profile is flat, and the CPU's caches are probably cold: a handshake took 0.46 ms among devices, and 1.6 ms for a guardian who came alone. These shares are from before the smaller heads and the pace.
 
 | % of CPU | A day, alone | A returning guardian, alone | The puppets' guardian on a cell |
 | --- | --- | --- | --- |
