@@ -179,6 +179,7 @@ fn they_hold_on_seeds_that_have_failed() {
         (Kind::Liars, 3_109_269),
         (Kind::Disks, 1_117_096),
         (Kind::Disks, 21_109_404),
+        (Kind::Batches, 1238),
     ];
     let moves =
         [551, 2659, 8_100_293, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));

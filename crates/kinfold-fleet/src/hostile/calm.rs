@@ -381,6 +381,7 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                     || (may_lack_room(trial) && trial.must_fit != Some(*line))
                     || was_removed
                     || entry.saved_again
+                    || may_be_a_thiefs(trial, entry)
             }
             _ if blocked.contains(phone) => true,
             // Whoever accepted a seat in this change has to confirm it, also a present guardian.
@@ -405,6 +406,15 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         }
     }
     None
+}
+
+/// Whether its phone cannot tell the save of `entry` from a thief's: it came back after its seat had ended, and
+/// the tip that the vault remembers, which would vouch for it, is lost (R11).
+fn may_be_a_thiefs(trial: &Trial<'_>, entry: &Entry) -> bool {
+    let is_tip_lost = |log| {
+        trial.status(entry.phone).is_some_and(|it| it.lost_tips.iter().any(|tip| tip.log == log))
+    };
+    entry.back_late_in.is_some_and(is_tip_lost)
 }
 
 /// Whether a phone that acts in the journal has `fact`, and no rot.

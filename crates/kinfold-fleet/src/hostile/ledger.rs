@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kinfold_core::{FactId, Hash};
+use kinfold_core::{FactId, Hash, LogId};
 
 use super::plan::Plan;
 use crate::history;
@@ -40,6 +40,8 @@ pub(super) struct Entry {
     pub(super) harmed: bool,
     /// It is a probe that its phone's own recovery made an orphan, and a copy is acknowledged.
     pub(super) saved_again: bool,
+    /// Its log, if its phone lost it, and had it again only once that log's seat had ended.
+    pub(super) back_late_in: Option<LogId>,
     /// It was declined as it was made, so no earlier try can have saved it.
     pub(super) is_void: bool,
 }
@@ -82,6 +84,7 @@ impl Ledger {
                 refusal,
                 harmed,
                 saved_again,
+                back_late_in: None,
                 is_void: false,
             },
         );

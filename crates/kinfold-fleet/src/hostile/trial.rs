@@ -506,6 +506,7 @@ impl<'a> Trial<'a> {
             return self.one_signer.synced(phone, &disk, self.journal, &self.durable);
         }
         let before = self.durable.held(phone).disk.clone();
+        self.note_saves_back(phone, &disk);
         let mut gone = self.durable.synced(phone, disk.clone(), self.journal);
         if let [fact] = gone[..]
             && self.may_take_back(phone, fact, &before)
@@ -558,6 +559,24 @@ impl<'a> Trial<'a> {
         });
         probe.saved_again |= recoverer.flatten().as_deref() == Some(self.world.name(phone));
         Ok(())
+    }
+
+    /// Notes whether each save that a fault took from `phone`, and that is on its `disk` again, came after its seat's end.
+    fn note_saves_back(&mut self, phone: HostId, disk: &MemoryDisk) {
+        let is_open = |it: &&mut Entry| it.phone == phone && it.harmed && it.outcome.is_none();
+        let mut runs = None;
+        for entry in self.ledger.0.values_mut().filter(is_open) {
+            let Some(fact) = entry.fact.filter(|it| !self.durable.holds(phone, *it)) else {
+                continue;
+            };
+            let mut runs = runs.get_or_insert_with(|| truth::runs(disk)).iter();
+            entry.back_late_in =
+                runs.find(|it| it.facts.contains(&fact)).map(|it| it.log).filter(|log| {
+                    truth::read(disk, |node| tap::seat_end(node, self.journal, *log))
+                        .flatten()
+                        .is_some()
+                });
+        }
     }
 
     /// A new device takes back a base after a peer had no room for it, once so many guardians hold its
