@@ -160,9 +160,12 @@ impl Node {
         self.make_durable()
     }
 
-    /// The same, and returns its last [`Self::stored_digest`].
+    /// The same, and returns its last [`Self::stored_digest`], unless the app is owed an event that the next
+    /// node will not know of.
     pub fn close_with_digest(mut self) -> Result<Option<Hash>> {
-        self.make_durable().map(|()| self.stored_digest())
+        self.make_durable()?;
+        let owes_event = !self.env.events.is_empty() || self.state.has_refused_a_read();
+        Ok(self.stored_digest().filter(|_| !owes_event))
     }
 
     /// A digest of the vault's records and each journal's summary, unless one cannot be read. Whatever

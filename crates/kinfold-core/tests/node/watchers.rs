@@ -35,8 +35,8 @@ fn and_so_it_does_after_a_folder_that_lacks_only_a_pending_save() {
     assert!(world.get(OWNER, "note", Scope::Latest).is_ok());
 }
 
-#[test]
-fn and_once_it_has_a_seat_again_for_which_it_accepted_twice() {
+/// A world whose second device refuses reads until it has the new seat that it has accepted twice.
+fn awaiting_a_seat() -> World {
     let mut world = World::new(1);
     world.set_online(SECOND, false);
     let phone = world.peers[SECOND].key;
@@ -46,10 +46,35 @@ fn and_once_it_has_a_seat_again_for_which_it_accepted_twice() {
     world.only(&ROSTER);
     world.enlist(OWNER, Role::Device, &[SECOND]);
     assert!(world.get(SECOND, "note", Scope::Latest).is_err());
+    world
+}
+
+/// Seats the second device, and returns whether that tells its app to read again.
+fn is_told_of_its_seat(world: &mut World) -> bool {
     world.peers[SECOND].events.clear();
-    world.propose(OWNER, Operation::AddDevice(phone));
+    world.propose(OWNER, Operation::AddDevice(world.peers[SECOND].key));
     world.run_for(120_000);
-    assert!(world.peers[SECOND].events.contains(&Event::Changed(None)));
+    assert!(world.get(SECOND, "note", Scope::Latest).is_ok());
+    world.peers[SECOND].events.contains(&Event::Changed(None))
+}
+
+#[test]
+fn and_once_it_has_a_seat_again_for_which_it_accepted_twice() {
+    assert!(is_told_of_its_seat(&mut awaiting_a_seat()));
+}
+
+#[test]
+fn also_if_the_app_was_suspended_since_its_read_was_refused() {
+    let mut world = awaiting_a_seat();
+    world.only(&[]);
+    let digest = world.peers[SECOND].node.take().unwrap().close_with_digest().unwrap();
+    world.restart(SECOND);
+    // The app is told `Missed`.
+    if digest != world.peers[SECOND].node.as_mut().unwrap().stored_digest() {
+        assert!(world.get(SECOND, "note", Scope::Latest).is_err());
+    }
+    world.only(&ROSTER);
+    assert!(is_told_of_its_seat(&mut world));
 }
 
 #[test]

@@ -16,7 +16,7 @@ impl Phone {
     }
 
     /// Takes the home back, with all that another process has done there meanwhile. Watchers get
-    /// [`Missed`](crate::Notice::Missed) if that changed anything. It does not connect.
+    /// [`Missed`](crate::Notice::Missed) if that changed anything, or a read was refused before. It does not connect.
     /// If it fails, the phone stays suspended: with [`DiskError::InUse`] after `lock_wait`,
     /// or with [`Busy::Suspended`] as soon as the app calls [`Self::suspend`] again.
     pub async fn resume(&self) -> Result<()> {

@@ -61,6 +61,11 @@ impl OwnerState {
             succeeds: None,
         }
     }
+
+    /// Whether the app has yet to be told that reads work again.
+    pub fn has_refused_a_read(&self) -> bool {
+        self.reader.has_refused
+    }
 }
 
 impl Env {
