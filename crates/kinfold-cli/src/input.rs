@@ -44,7 +44,15 @@ pub fn text(path: &Path) -> Result<String> {
 /// Parses a token that was pasted, perhaps unquoted and so in several `words`, or that is in the
 /// file that the one word names.
 pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
-    let parse = |text: &str| text.parse().map_err(|error| Kind::Invalid.because(error));
+    token_within(words, |text| text)
+}
+
+/// The same for a token that is in the `part` of that text.
+pub fn token_within<T: FromStr<Err: Display>>(
+    words: &[String],
+    part: fn(&str) -> &str,
+) -> Result<T> {
+    let parse = |text: &str| part(text).parse().map_err(|error| Kind::Invalid.because(error));
     match words {
         // A backup key does not begin as other tokens do, so only parsing tells it from a missing file.
         [word] if !Path::new(word).exists() && parse(word).is_ok() => parse(word),

@@ -18,7 +18,8 @@ pub struct Changes {
 
 impl Changes {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let mut since = input::token_if_given(&self.since)?;
+        let since = (!self.since.is_empty()).then(|| input::token_within(&self.since, after_keys));
+        let mut since = since.transpose()?;
         let (mut phone, mut keys) = (globals.phone()?, Some(BTreeSet::new()));
         let last = loop {
             let mut page = phone.changes(since.take(), PAGE_ENTRIES)?;
@@ -47,4 +48,9 @@ impl Changes {
         };
         Ok(report.lines(lines).line(token))
     }
+}
+
+/// This command prints its token last, after any number of keys with any names.
+fn after_keys(printed: &str) -> &str {
+    &printed[printed.rfind("kinfold-changes-").unwrap_or(0)..]
 }
