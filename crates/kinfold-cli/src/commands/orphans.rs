@@ -12,7 +12,7 @@ use super::data::saved_when;
 use super::list::{print_spool, spool};
 use super::values::{PAGE_ENTRIES, Saves};
 use crate::arguments::Globals;
-use crate::control::Client;
+use crate::control::{Choice, Client};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, json_line, table, word};
 
@@ -92,11 +92,11 @@ impl Orphans {
     /// Keeps or discards the orphans, a page in each sync of the disk.
     fn decide(&self, phone: &mut Client, globals: &Globals) -> Result<Report> {
         let (mut keys, mut saves, mut left) = (0usize, Saves::default(), BTreeSet::new());
-        self.for_each_page(phone, |phone, page| {
+        let mut decide = |phone: &mut Client, page: &[Orphan], choice| {
             let mut names = Vec::from_iter(page.iter().map(|orphan| orphan.key.clone()));
             names.dedup();
             for (Key { name, .. }, save) in
-                names.iter().zip(phone.end_orphans(names.clone(), self.keep)?)
+                names.iter().zip(phone.end_orphans(names.clone(), choice)?)
             {
                 match save {
                     Err(failure) if failure.kind == Kind::Conflict => {
@@ -109,7 +109,13 @@ impl Orphans {
                 }
             }
             Ok(())
-        })?;
+        };
+        // A delete may be of the old name of a value, so all values come first.
+        let choices =
+            if self.keep { &[Choice::KeepValue, Choice::Keep][..] } else { &[Choice::Discard] };
+        for &choice in choices {
+            self.for_each_page(phone, |phone, page| decide(phone, page, choice))?;
+        }
         let state = saves.state(phone, self.wait, globals.output)?;
         if !left.is_empty() {
             let more = if left.len() > NAMED_KEYS_MAX { " and others" } else { "" };

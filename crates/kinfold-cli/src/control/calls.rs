@@ -28,6 +28,15 @@ pub enum Scrubbed {
     Damage(String),
 }
 
+/// What becomes of a key's orphans.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Choice {
+    /// They stay orphans if the last is a delete.
+    KeepValue,
+    Keep,
+    Discard,
+}
+
 /// What a host keeps for one client.
 pub(super) struct Session {
     phone: Phone,
@@ -168,8 +177,8 @@ calls! { session, phone;
     history(key: Key, after: Option<Head>, count: usize) -> Vec<Version> =
         phone.history(&key, after, count);
     orphans(after: Option<Head>, count: usize) -> Vec<Orphan> = phone.orphans(after, count);
-    end_orphans(keys: Vec<Key>, keep: bool) -> Vec<Result<Option<Head>>> =
-        session.end_orphans(keys, keep);
+    end_orphans(keys: Vec<Key>, choice: Choice) -> Vec<Result<Option<Head>>> =
+        session.end_orphans(keys, choice);
     read_many(versions: Vec<Version>) -> Vec<ByteBuf> = session.read_many(versions);
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
@@ -305,13 +314,18 @@ impl Session {
     }
 
     /// Keeps the latest orphan of each key that still has any, or discards them.
-    async fn end_orphans(&self, keys: Vec<Key>, keep: bool) -> Result<Vec<Result<Option<Head>>>> {
+    async fn end_orphans(
+        &self,
+        keys: Vec<Key>,
+        choice: Choice,
+    ) -> Result<Vec<Result<Option<Head>>>> {
         let end = move |node: &mut Node, key: &Key| {
-            let latest = if keep {
-                node.last_orphan(key)?
-            } else {
-                node.orphans_of(key)?.into_iter().next()
+            let latest = match choice {
+                Choice::KeepValue => node.last_orphan(key)?.filter(|it| it.bytes.is_some()),
+                Choice::Keep => node.last_orphan(key)?,
+                Choice::Discard => node.orphans_of(key)?.into_iter().next(),
             };
+            let keep = choice != Choice::Discard;
             let save = |it| if keep { node.keep_orphan(&it) } else { node.discard_orphan(&it) };
             latest.map(save).transpose()
         };

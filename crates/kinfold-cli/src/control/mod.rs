@@ -10,7 +10,7 @@ mod door;
 mod host;
 pub mod pending;
 
-pub use calls::{Part, Scrubbed};
+pub use calls::{Choice, Part, Scrubbed};
 pub use client::Client;
 pub use door::run_folder;
 pub use host::Host;

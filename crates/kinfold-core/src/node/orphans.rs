@@ -43,11 +43,16 @@ impl Node {
         Ok(all.into_iter().next())
     }
 
-    /// Makes the put or delete of `orphan` again, as a save of this device.
+    /// Makes the put or delete of `orphan` again, as a save of this device. A delete settles after the values
+    /// that were kept before it, so keep the puts first: one may be the new name of what it deletes.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
             node.beside_orphan(journal, orphan)?;
-            let kept = node.owner().repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)?;
+            let mut owner = node.owner();
+            let kept = match orphan.bytes.is_none() && owner.has_pending_bulk(journal) {
+                true => owner.delete_behind(journal, &orphan.key, Lane::Bulk)?,
+                false => owner.repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)?,
+            };
             node.owner().end_doubts(journal, &orphan.key, Some(kept)).map(|_| kept)
         })
     }

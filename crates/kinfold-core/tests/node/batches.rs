@@ -195,6 +195,32 @@ fn a_phone_with_a_new_seat_saves_its_batch_again_as_one() {
 }
 
 #[test]
+fn the_kept_orphans_of_a_rename_leave_the_photo_a_name() {
+    let (mut world, photo) = (World::new(1), bytes(1, CHUNK_BYTES + 1));
+    world.put(OWNER, "old", &photo);
+    world.run();
+    world.only(&[OWNER, SECOND]);
+    rename(&mut world, SECOND, &photo).unwrap();
+    world.run_for(60_000);
+    world.only(&[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    set_guardians_metered(&mut world, true);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.only(&[&[OWNER], &GUARDIANS[..]].concat());
+    world.run_for(60_000);
+    let keep_all = |node: &mut Node| -> Result<Vec<Head>> {
+        node.orphans(None, 9)?.iter().map(|it| node.keep_orphan(it)).collect()
+    };
+    assert_eq!(world.call(OWNER, keep_all).unwrap().len(), 2);
+    for (is_metered, name) in [(true, "old"), (false, "new")] {
+        set_guardians_metered(&mut world, is_metered);
+        world.run_for(60_000);
+        assert_eq!(names(&mut world, OWNER, Scope::Settled), [name]);
+    }
+}
+
+#[test]
 fn the_largest_batch_is_one_run_with_several_large_values() {
     let mut world = World::new(1);
     let value = |n: usize| bytes(n as _, if n.is_multiple_of(100) { 200_000 } else { 200 });

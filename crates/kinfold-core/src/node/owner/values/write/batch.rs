@@ -116,25 +116,20 @@ impl Owner<'_> {
         Ok(spans)
     }
 
-    /// Whether a batch that is pending in this device's bulk lane has deleted `key`. A write of that key goes
-    /// behind it. In the main lane it would replace the old value while that has no new name yet.
+    /// Whether a delete of `key` is pending in this device's bulk lane. A write of that key goes behind
+    /// it. In the main lane it would replace the old value while that has no new name yet.
     pub(in crate::node) fn is_moving_in_bulk(
         &mut self,
         journal: &Journal,
         key: &Key,
     ) -> Result<bool> {
-        let own = self.env.device(journal).map(|it| it.number);
-        let is_waiting = |place: Place| {
-            let log = journal.root.branches[place.branch].tip.log;
-            Some(log.seat) == own && log.lane == Lane::Bulk && !journal.root.settled.has(place)
-        };
-        if !journal.branches().any(|(tip, _)| is_waiting(tip)) {
+        if !self.has_pending_bulk(journal) {
             return Ok(false);
         }
         for newest in self.newest(journal, key)? {
             let mut next = Some(newest);
-            while let Some(write) = next.filter(|it| is_waiting(it.place)) {
-                if write.bytes.is_none() && write.is_of_batch() {
+            while let Some(write) = next.filter(|it| self.is_pending_bulk(journal, it.place)) {
+                if write.bytes.is_none() {
                     return Ok(true);
                 }
                 next =
@@ -142,6 +137,18 @@ impl Owner<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether this device's bulk lane has a save that is not settled.
+    pub(in crate::node) fn has_pending_bulk(&self, journal: &Journal) -> bool {
+        journal.branches().any(|(tip, _)| self.is_pending_bulk(journal, tip))
+    }
+
+    fn is_pending_bulk(&self, journal: &Journal, place: Place) -> bool {
+        let log = journal.root.branches[place.branch].tip.log;
+        log.lane == Lane::Bulk
+            && !journal.root.settled.has(place)
+            && self.env.device(journal).is_some_and(|it| it.number == log.seat)
     }
 
     /// Fails unless the batch fits one run and the quota, so that no chunk is written in vain.

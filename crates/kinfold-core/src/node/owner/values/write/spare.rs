@@ -61,7 +61,7 @@ impl Owner<'_> {
     }
 
     /// Deletes `key` behind this device's last save in `lane`, and so never in the spare log.
-    pub(in crate::node::owner) fn delete_behind(
+    pub(in crate::node) fn delete_behind(
         &mut self,
         journal: &mut Journal,
         key: &Key,
