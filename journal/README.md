@@ -222,6 +222,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A removed device's facts must be upheld](upheld-facts.md)
 - [A batch is one run](batches.md)
 - [Testing riders and batches](testing-riders-and-batches.md)
+- [Testing `changes`, `resume` and batches](testing-changes-and-batches.md)
 - [A write lists what it cannot descend from](lists-of-hashes.md), and [the checks that this changed](changed-checks/lists-of-hashes.md)
 - [Who becomes a cell's primary](who-becomes-primary.md)
 - [Model checks of kept approvals and waits](approvals-and-waits-checked.md)

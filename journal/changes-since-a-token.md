@@ -51,7 +51,7 @@ Two figures in a cell are two runs.
 | Seeds | What | Outcome |
 | --- | --- | --- |
 | 1014, 1136 | Damage hit a chunk of a pending batch. A successor copied the caption as firm. Worse, keeping the orphans would have deleted the old name of a photo whose new copy was lost. | Fixed. Such a batch's deletes are lost with the value, and its other puts are only orphans. Dropping all of it was simpler, but loses sound notes. |
-| 1238 | A device's folder was put back, and it replaced its key before its lost saves came back. Those are orphans, and the device lists them, but the calm waits for their acknowledgement. | Open, and no batch has a part in it. The calm counts a phone's seats by its calls, and misses `ReplaceKey`. |
+| 1238 | A device's folder was put back, and it replaced its key before its lost saves came back. Those are orphans, and the device lists them, but the calm waits for their acknowledgement. | No batch has a part in it. [The calm was wrong](changed-checks/saves-back-after-a-new-key.md). |
 | 7316, 7320, 7396 | A parked put was firm in a stale read, and an orphan in the successor. | They pass since [a parked put has one state](batches-that-stay-whole.md). |
 | 7477 | After a device was seated again, a value was pending and its caption acknowledged. | It passes since such a device saves a batch again whole. |
-| 7358 | With no relay, phones sent 1,872 frames in 20 s after all had finished. | Not explained. It passes on a later build, which may only have changed its course. |
+| 7358 | With no relay, phones sent 1,872 frames in 20 s after all had finished. | [Large values were still on their way](testing-changes-and-batches.md#seed-7358). |

@@ -9,7 +9,7 @@ k ann put album1 --file album >/dev/null && k ann put album2 --file album >/dev/
 rounds 2 ann $G tablet
 k ann put video1 --file video >/dev/null || exit 2
 [ -n "${CONTROL:-}" ] && wake ann tablet                         # control: the tablet has heard, and is told `full`
-show tablet put video2 --file video
+k tablet put video2 --file video >/dev/null || [ -n "${CONTROL:-}" ] || exit 2
 rounds 2 ann tablet $G; wake ann tablet; show ann space
 show ann delete album1; show tablet delete album1
 export DAY
