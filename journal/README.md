@@ -119,6 +119,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Trying to break the cells](breaking-cells.md)
 - [A new disk whose twins restart](new-disks.md), and [the gate of cells](gate-of-cells.md)
+- [What a refill and a move take](what-a-refill-and-a-move-take.md)
 - [Trying to break moves and changes of layout](breaking-moves.md)
 - [Playing and auditing cells](auditing-cells.md)
 - [What a cell of twins costs](what-a-cell-costs.md), and [deleting the service on PostgreSQL](deleting-postgresql.md)

@@ -45,6 +45,7 @@ Three copies of a million mailboxes take 16 GB, and the disk had no room for tha
 It was open after 3.9, 5.4 and 5.2 s, had caught up with its twin after 4.5, 5.8 and 5.3 s, and took 265 MiB. The target is 30 s.
 
 So memory is not bounded by the settings alone. By those restarts it grows by about 180 bytes for each mailbox, probably for the depot's index.
+The rest was [the cache, which the refill filled](what-a-refill-and-a-move-take.md#a-refill-filled-three-caches).
 
 ## Runs
 
@@ -88,7 +89,7 @@ Sharing the audit's verdicts among disks with equal digests would save about a t
 | `liars` 93000806 | A relay past its limit | The checker lacked the rule that twins take all |
 | `moves` 92000110 | A device's own acknowledged save was gone | Probably the ledger: a write had replaced it through two others, of which one had listed it by hash. Not confirmed. |
 | `months` 93000029 | A replaced value stayed for 130 days | **Open.** [A write that lists another waits for that one's release](#two-waits-in-a-row). Neither the cell nor the recovery has a part in it. |
-| `moves` 55002, on b0b79c89 | A relay held 60,927 bytes, with 57,344 allowed | **Open.** Guardians were refilling a full service through four relays, after moves. Twins and moves heed no quota, which would explain it. Seeds 55000 to 55039 of `honest`, `liars` and `buckets` passed there. |
+| `moves` 55002, on b0b79c89 | A relay held 60,927 bytes, with 57,344 allowed | The cell: [a move's copy heeded no limit](what-a-refill-and-a-move-take.md#a-move-heeded-no-limit). Cured. Seeds 55000 to 55039 of `honest`, `liars` and `buckets` passed there. |
 | `months --service` 93000183 | A service on PostgreSQL held 101,127 bytes, with 98,304 allowed | **Open.** Guardians were refilling two cells. |
 
 ## Two waits in a row

@@ -11,3 +11,10 @@
 
 **A second reading** found the tests of layouts, replacements, `balance` and `stuck` as strict about the new rules. It did not check the fleet's `cells` line.
 The audit is a little looser: a site counts once any of its disks has synced an item, even one that a move then empties. Such a loss shows only in a later answer.
+
+## A move may be refused
+
+The last command of a `hostile --cells` seed had to succeed. A move into a cell with no room is now [withdrawn](../what-a-refill-and-a-move-take.md#a-move-heeded-no-limit), so that cannot hold.
+The check accepts the refusal only if the relays' counts show that the room may be lacking: all cells together, with the journal's own counted twice, hold more than `total_bytes_max`.
+Twice, because a copy sends each statement before and after the facts. Any other refusal is run again, and fails the seed after 300 s as before. So nothing changes for a seed whose relays have room.
+The check `bounded` is unchanged. Nobody else has read this change.

@@ -101,6 +101,11 @@ impl Command {
         &self.settled
     }
 
+    /// Why it has withdrawn its own move, if it has. Running it again would change nothing.
+    pub fn refusal(&self) -> Option<&Error> {
+        self.refusal.as_ref()
+    }
+
     /// Whom to ask. A relay whose address is to change is there twice.
     pub fn relays(&self) -> Vec<Post> {
         let mut posts = Vec::from_iter(self.layout.relays().iter().cloned());
@@ -153,10 +158,10 @@ impl Command {
             Phase::Noting(change) => self.sign(change).map(|()| Phase::Signed)?,
             Phase::Locked | Phase::Signed => {
                 self.settled = self.layout.clone();
-                self.refusal.take().map_or(Ok(()), Err)?;
+                self.refusal.clone().map_or(Ok(()), Err)?;
                 let (number, plan) = match self.decide(replies, is_late)? {
                     Ok(plan) => (self.next_number(), plan),
-                    Err(Step::Wait(_)) if self.refuses_buckets(replies, now_ms) => {
+                    Err(Step::Wait(_)) if self.refuses_move(replies, now_ms) => {
                         (self.next_number(), self.layout.with_move(None))
                     }
                     Err(step) => return Ok(step),
@@ -168,9 +173,17 @@ impl Command {
         Ok(Step::Next)
     }
 
-    /// Whether to withdraw the move, since its new cell could not read the former's large values.
-    fn refuses_buckets(&mut self, replies: &Replies, now_ms: u64) -> bool {
+    /// Whether to withdraw the move, since its new cell has no room, or could not read the former's large values.
+    fn refuses_move(&mut self, replies: &Replies, now_ms: u64) -> bool {
         let Some(moving) = self.layout.moving() else { return false };
+        if let Some(post) = first_full(&self.layout, moving, replies) {
+            self.refusal = Some(Error::Refused(format!(
+                "{} has no room for partitions {moving}. The move is withdrawn: raise `total_bytes_max` in \
+                 cell {}, or move fewer",
+                post.name, moving.to
+            )));
+            return true;
+        }
         let word_of = |post: &Post| Some(replies.get(&post.key)?.has_word);
         let is_left = self.layout.relays_of(moving.from).any(|it| word_of(it) == Some(Some(true)));
         let lacks = |post: &&Post| word_of(post).is_some_and(|it| it != Some(true));
@@ -358,6 +371,7 @@ fn next_stage(
     let behind = Vec::from_iter(layout.relays_of(moving.to).filter_map(lag));
     let wait = |what: String| Err(Step::Wait(format!("Moving {moving}: {what}.")));
     match (moving.stage, unsure.is_empty(), behind.is_empty()) {
+        _ if first_full(layout, moving, replies).is_some() => wait(behind.join(", ")),
         (Stage::HandedOver, _, true) => Ok(None),
         (Stage::Copying, true, true) => Ok(Some(Stage::Leaving)),
         (Stage::Leaving, true, is_copied) if is_copied || is_late => Ok(Some(Stage::HandedOver)),
@@ -365,6 +379,12 @@ fn next_stage(
         (Stage::HandedOver, ..) | (_, true, _) => wait(behind.join(", ")),
         (_, false, _) => wait(format!("waiting for {} to answer and catch up", unsure.join(", "))),
     }
+}
+
+/// A relay of the new cell that has stopped copying for want of room.
+fn first_full<'a>(layout: &'a Layout, moving: &Move, replies: &Replies) -> Option<&'a Post> {
+    let arrival = |post: &Post| figures(replies, post)?.arrival;
+    layout.relays_of(moving.to).find(|post| arrival(post) == Some(Arrival::Full))
 }
 
 fn figures<'a>(replies: &'a Replies, post: &Post) -> Option<&'a CellFigures> {

@@ -183,6 +183,49 @@ fn moving_partitions_to_the_cell_that_has_them_withdraws_a_move() {
 }
 
 #[test]
+fn a_move_that_would_take_a_relay_past_its_limit_is_withdrawn() {
+    const ROOM_BYTES: u64 = 200_000;
+    let mut it = Service::new();
+    let small = it.relay(it.to, 1);
+    let set_limit = |it: &mut Service, bytes| {
+        it.world.peers[small].config.limits.total_bytes_max = bytes;
+        it.world.restart(small);
+    };
+    set_limit(&mut it, ROOM_BYTES);
+    it.passes_on(&vec![7; 2 * ROOM_BYTES as usize], |it| {
+        it.move_to(it.to);
+        it.run_until(|it| {
+            assert!(it.world.peers[small].counters().unwrap().held_bytes <= ROOM_BYTES);
+            !it.world.is_commanding()
+        });
+        let why = it.world.command_outcome().unwrap().clone().unwrap_err().to_string();
+        assert!(why.contains("has no room"), "{why}");
+        it.world.run_for(5_000);
+        assert_eq!([it.mailboxes(it.from), it.mailboxes(it.to)], [[1; 3], [0; 3]]);
+    });
+    set_limit(&mut it, 10 * ROOM_BYTES);
+    it.move_to(it.to);
+    it.finish();
+    assert_eq!([it.mailboxes(it.from), it.mailboxes(it.to)], [[0; 3], [1; 3]]);
+}
+
+#[test]
+fn a_relay_takes_all_that_has_been_handed_over_whatever_its_limit() {
+    let mut it = Service::new();
+    let small = it.relay(it.to, 1);
+    it.world.peers[small].config.limits.total_bytes_max = 200_000;
+    it.world.restart(small);
+    it.move_to(it.to);
+    it.run_until(|it| it.stage_on(it.relay(0, 0)) == Some(Stage::Leaving));
+    it.world.command(None);
+    it.passes_on(&vec![7; 400_000], |it| {
+        it.move_to(it.to);
+        it.finish();
+    });
+    assert!(it.world.peers[small].counters().unwrap().held_bytes > 400_000);
+}
+
+#[test]
 fn each_relay_of_a_cell_is_replaced_in_turn_and_nothing_is_lost() {
     let mut it = Service::new();
     it.passes_on(b"one", |it| {

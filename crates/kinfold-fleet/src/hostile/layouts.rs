@@ -1,6 +1,7 @@
 //! What a trial adds if its relays form cells: an operator who moves the journal and replaces relays amid all faults.
 //!
-//! The cluster audits each frame. The checker here: the last command ends, and the former cell keeps nothing.
+//! The cluster audits each frame. The checker here: the last command ends, a move is refused only for want of room,
+//! and the former cell keeps nothing.
 
 use std::collections::BTreeSet;
 
@@ -71,13 +72,21 @@ pub(super) fn finish(trial: &mut Trial<'_>) -> Result<()> {
     let last = Goal::Move(BTreeSet::new(), 0);
     for goal in trial.goal.take().into_iter().chain([last]) {
         if !matches!(goal, Goal::Staff(_)) {
-            trial.world.command(Some(goal));
+            trial.world.command(Some(goal.clone()));
         }
         for second in 0.. {
-            let outcome = trial.world.command_outcome();
-            if outcome == Some(&Ok(())) {
+            if trial.world.command_outcome() == Some(&Ok(())) {
                 break;
             }
+            if !trial.world.is_commanding() {
+                if !fits_in_one_cell(trial) {
+                    trial.count("move_refused", 1);
+                    break;
+                }
+                // A relay may have stopped its copy while the faults lasted.
+                trial.world.command(Some(goal.clone()));
+            }
+            let outcome = trial.world.command_outcome();
             ensure!(second < END_S, "a command does not end: {outcome:?} {}", describe(trial));
             trial.run_for(SECOND_US, 0)?;
         }
@@ -94,6 +103,21 @@ pub(super) fn finish(trial: &mut Trial<'_>) -> Result<()> {
         ensure!(foreign.is_none(), "{} keeps a mailbox of another cell", trial.name(relay));
     }
     Ok(())
+}
+
+/// Whether no cell may refuse a move. A copy can bring a statement twice, and must have room for both.
+fn fits_in_one_cell(trial: &Trial<'_>) -> bool {
+    let held_bytes = |cell| {
+        let is_in = |id: &HostId| {
+            trial.world.peers[*id].membership.as_ref().is_some_and(|it| it.cell == cell)
+        };
+        let relays = trial.plan.relay_hosts().filter(is_in);
+        relays.filter_map(|id| Some(trial.world.counters(id)?.held_bytes)).max().unwrap_or(0)
+    };
+    let Some(layout) = trial.world.layout() else { return true };
+    let moved_bytes = held_bytes(layout.cell_of(&trial.journal.0));
+    layout.cells().into_iter().map(held_bytes).sum::<u64>() + moved_bytes
+        <= trial.plan.relay_limits().total_bytes_max
 }
 
 fn describe(trial: &Trial<'_>) -> String {

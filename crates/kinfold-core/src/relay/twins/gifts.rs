@@ -103,7 +103,10 @@ impl TwinLink {
             let (bytes, has_ended) = self.send_page((*id, *pull), gift, now)?;
             gifts.unconfirmed_bytes += bytes;
             match has_ended {
-                true => self.relay.cache.release(waiting.id, waiting.mailbox),
+                true => {
+                    self.let_pass(waiting.id);
+                    self.relay.cache.release(waiting.id, waiting.mailbox);
+                }
                 false => gifts.line.push_back(waiting),
             }
         }

@@ -10,7 +10,7 @@ use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
 use crate::relay::{Mailboxes, lock};
-use crate::{Result, Time};
+use crate::{JournalId, Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.
 ///
@@ -166,6 +166,13 @@ impl TwinLink {
     pub(super) fn send(&self, message: &TwinMessage) {
         let encoded = crate::ids::encode(message);
         self.with_twin(|twin| twin.send_encoded(self.lane, &encoded));
+    }
+
+    /// Call it once a mailbox has crossed. In a refill all do, on the bulk lane, and they must not fill the cache.
+    pub(super) fn let_pass(&self, id: JournalId) {
+        if self.lane == TwinLane::Bulk {
+            self.relay.locked(id, |mailbox| mailbox.unload_if_idle(&self.relay));
+        }
     }
 
     /// Does nothing once the link has ended. So what came over it counts only while it lasts.

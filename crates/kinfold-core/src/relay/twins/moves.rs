@@ -2,6 +2,8 @@
 //!
 //! Each relay of the new cell tours the former cell's disks as it does its twins'. Before the handover that only saves
 //! time. After it, no former relay confirms anything, and any two sure ones have all that was confirmed between them.
+//!
+//! Until the handover nothing rests on a copy, so it stops at `total_bytes_max`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -33,6 +35,8 @@ pub enum Arrival {
         /// Those that it has pulled in this tour.
         mailboxes_pulled: u64,
     },
+    /// The copy would take it past `total_bytes_max`, so it has stopped.
+    Full,
     /// It lacks little of what the former cell has.
     Copied,
     /// It has synced all that the former cell has confirmed, and serves the partitions.
@@ -69,6 +73,8 @@ struct Coming {
     /// When the last tour began, and when it took this layout.
     began_ms: u64,
     since_ms: Option<u64>,
+    /// Whether it has stopped copying for want of room.
+    is_full: bool,
 }
 
 impl fmt::Display for Arrival {
@@ -81,6 +87,7 @@ impl fmt::Display for Arrival {
                     "is copying (partitions left {partitions_left}, mailboxes taken {mailboxes_pulled})"
                 )
             }
+            Self::Full => write!(f, "has no room for a copy"),
             Self::Copied => write!(f, "has a copy"),
             Self::Arrived => write!(f, "serves the partitions"),
         }
@@ -93,7 +100,7 @@ impl Moves {
         let sites = Site::ALL.into_iter().filter(|_| layout.partner_of(*cell).is_some());
         self.others = sites.map(|site| (site, Twin::default())).collect();
         self.coming = layout.moving().filter(|it| it.to == *cell).map(|moving| {
-            let (met, good_tours, failed_tours, began_ms, since_ms) = Default::default();
+            let (met, good_tours, failed_tours, began_ms, since_ms, is_full) = Default::default();
             Coming {
                 moving: moving.clone(),
                 site: *site,
@@ -102,6 +109,7 @@ impl Moves {
                 failed_tours,
                 began_ms,
                 since_ms,
+                is_full,
             }
         });
     }
@@ -146,6 +154,17 @@ impl Moves {
         }
     }
 
+    /// Stops copying under this layout, and says whether it may.
+    fn give_up_copy(&mut self) -> bool {
+        let coming = self.coming.as_mut().filter(|it| it.moving.stage != Stage::HandedOver);
+        let Some(coming) = coming else { return false };
+        coming.is_full = true;
+        for other in self.others.values_mut() {
+            (other.catching_up, other.pulls) = Default::default();
+        }
+        true
+    }
+
     pub fn note_met(&mut self, site: Site) {
         self.coming.iter_mut().for_each(|it| _ = it.met.insert(site));
     }
@@ -169,7 +188,7 @@ impl Moves {
             Some(it) if it.moving.stage == Stage::HandedOver => {
                 self.is_awaited() && it.met.len() >= 2 && !other.catching_up.is_done
             }
-            Some(it) => site == it.site,
+            Some(it) => site == it.site && !it.is_full,
             None => false,
         };
         let is_free = |it: &Twin| it.is_greeted(TwinLane::Bulk) && it.catching_up.tour.is_none();
@@ -188,6 +207,7 @@ impl Moves {
         let mailboxes_pulled = tours.map(|it| it.pulled).sum();
         let is_linked = |site: &Site| self.others[site].is_greeted(TwinLane::Bulk);
         Some(match coming.moving.stage {
+            _ if coming.is_full => Arrival::Full,
             Stage::HandedOver if !self.is_awaited() && saved == self.arrived => Arrival::Arrived,
             Stage::HandedOver if self.others.keys().filter(|it| is_linked(it)).count() < 2 => {
                 Arrival::Unlinked
@@ -234,6 +254,14 @@ impl Mailboxes {
 }
 
 impl TwinLink {
+    /// Whether to store so many `bytes` of goods that it has brought. If not, the whole copy has stopped.
+    pub(super) fn admits(&self, bytes: usize) -> bool {
+        let Mailboxes { limits, depot, .. } = &*self.relay;
+        self.peer == Peer::Twin(self.site)
+            || bytes as u64 <= limits.total_bytes_max.saturating_sub(depot.held_bytes())
+            || self.with_state(|_, state| state.moves.give_up_copy()) == Some(false)
+    }
+
     /// Counts a tour of a former relay that has ended. `source` is that relay's certainty throughout.
     pub(super) fn finish_copy(
         &self,

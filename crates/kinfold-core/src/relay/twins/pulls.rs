@@ -109,7 +109,7 @@ impl TwinLink {
         now: Time,
     ) -> Result<()> {
         let relay = &self.relay;
-        if self.with_pull(id, number, |_| ()).is_some() {
+        if self.with_pull(id, number, |_| ()).is_some() && self.admits(goods.messages.len()) {
             let take = |goods: Goods, share| {
                 relay.locked(id, |mailbox| mailbox.take_from_twin(relay, (goods, share), now))
             };
@@ -127,6 +127,9 @@ impl TwinLink {
                     step = Step::End(Pulled::Part);
                 }
                 relay.locked(id, |mailbox| mailbox.save_or_forget(relay, now))?;
+                if matches!(step, Step::End(_)) {
+                    self.let_pass(id);
+                }
                 self.go_on((id, number), (step, certainty), now)?;
             }
         }

@@ -40,6 +40,26 @@ fn a_relay_that_returns_pulls_only_the_mailboxes_that_differ() {
 }
 
 #[test]
+fn a_refill_leaves_no_mailbox_in_the_memory_of_any_twin() {
+    let all = Vec::from_iter((1..9).map(People::new));
+    let mut trio = Trio::new();
+    all.iter().for_each(|people| trio.found(people));
+    [A, B].into_iter().for_each(|site| trio.restart(site));
+    trio.run(MOMENT_MS);
+    trio.kill(C);
+    trio.disks[C.index()].wipe();
+    trio.start(C);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+    assert_eq!(trio.relay(C).mailboxes().journal_count(), Ok(all.len() as u64));
+    for site in Site::ALL {
+        let relay = trio.relay(site).mailboxes();
+        let loaded = all.iter().filter(|people| relay.locked(people.id, |it| it.is_loaded()));
+        assert_eq!(loaded.count(), 0, "{site:?}");
+    }
+}
+
+#[test]
 fn a_twin_loads_no_mailbox_to_check_a_question() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);

@@ -77,7 +77,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         Some(Staffing { sites: layout.plan().sites.clone(), relays, lost })
     }
 
-    /// Kills the command that runs, and begins one for `goal`, if there is one. That is run again until it succeeds.
+    /// Kills the command that runs, and begins one for `goal`, if there is one. That is run again until it succeeds,
+    /// or withdraws its own move.
     pub fn command(&mut self, goal: Option<Goal>) {
         let due_us = self.now_us();
         let Some(operator) = &mut self.operator else { return };
@@ -100,6 +101,11 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     /// How the last run of that command has ended, if any has.
     pub fn command_outcome(&self) -> Option<&Result<()>> {
         self.operator.as_ref()?.outcome.as_ref()
+    }
+
+    /// Whether that command still runs, or will again.
+    pub fn is_commanding(&self) -> bool {
+        self.operator.as_ref().is_some_and(|operator| operator.run.is_some())
     }
 
     /// Has the command ask one more relay, or hear the replies.
@@ -125,7 +131,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         };
         let Some(operator) = &mut self.operator else { return };
         let what = match step {
-            Ok(Step::Done) => return self.end_command(run.command.settled()),
+            Ok(Step::Done) => return self.end_command(run.command.settled(), Ok(())),
+            Err(error) if run.command.refusal() == Some(&error) => {
+                return self.end_command(run.command.settled(), Err(error));
+            }
             Ok(Step::Next) => None,
             Ok(Step::Wait(what)) => Some(what),
             Err(error) => {
@@ -184,9 +193,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         (host.kept, host.post) = (None, Some((layout, post.clone())));
     }
 
-    fn end_command(&mut self, layout: &Layout) {
+    fn end_command(&mut self, layout: &Layout, outcome: Result<()>) {
         let Some(operator) = &mut self.operator else { return };
-        operator.outcome = Some(Ok(()));
+        operator.outcome = Some(outcome);
         let last = std::mem::replace(&mut operator.layout, layout.clone());
         for post in layout.relays().iter().filter(|it| last.relay_with(it.key).is_none()) {
             let Some(id) = network::host_at(&post.address) else { continue };
