@@ -12,7 +12,7 @@ use crate::relay::slip::{Author, Slip};
 
 pub(super) const ALL: Request = Request::List(JournalId([0; 32]), JournalId([u8::MAX; 32]));
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/snapshots/backup-of-cells-1");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-of-cells-1");
 const FIXTURE_KEY: [u8; 32] = [1; 32];
 
 impl Trio {
