@@ -31,3 +31,6 @@ A value that fails is now tried once more after its batch has ended. An export t
 
 **Memory.** A key's history is read a page at a time. What is set aside goes to a spool, from which both the index and the report are streamed.
 What still grows is one inode for each file.
+
+**In turns with 0.9.0,** as release builds on a quiet machine: 0.81, 0.75 and 0.80 s against 11.1, 8.0 and 7.0. The copy took 0.59, 0.46 and 0.47.
+So it is 10 times as fast as before, and 1.4 to 1.7 times as slow as the copy. **The target of 1.3 is missed.** Decrypting and writing still take turns on one thread.

@@ -76,3 +76,17 @@ The profile is flat, and the CPU's caches are probably cold: a handshake took 0.
 Sockets, thread switches and the links between twins take most of the rest. A returning guardian brings 147 signatures and 1.3 pairings, which are half of its instructions.
 Proofs for each device's challenge are most of those, so fewer challenges would gain more than anything that is left in the relay.
 On four cells a guardian costs about twice what it does on one: 27.9 against 12.6 ms, with 32 at once. Its facts cross a second link, and twelve relays commit for it in place of three.
+
+## In turns with 0.9.0
+
+Release builds of eadd0294 and efaeb0f0, three times in turns, on 32 cores that ran nothing else. `life`, a lone relay, mailboxes of 57, 65 and 73 days.
+The host took CPU from the first pair of runs and from 0.9.0's second. efaeb0f0 lacks the cheaper cleaning. Both had this tree's phones.
+
+| | 0.9.0 | efaeb0f0 | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| A person's day, ms | 36.8, 37.3, 36.1 | 32.6, 24.3, 23.3 | 0.66 | 0.43 |
+| Its writes, MB | 4.06, 4.46, 4.65 | 0.31, 0.31, 0.42 | 0.069 | 0.067 |
+| A returning guardian, ms | 41.5, 69.0, 42.1 | 27.2, 19.5, 22.3 | 0.53 | 0.26 |
+
+On one cell, `relay -- guardians 1000` gave 19.6, 13.9 and 15.0 ms, and 33.4, 20.2 and 21.5 with the files evicted.
+It has no partner: on 0.9.0's service that benchmark and `saves` ended in a panic in all three runs. `saves` on the cell was cut off by the run's own limit of 50 s.
