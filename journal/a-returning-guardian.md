@@ -1,7 +1,7 @@
 # A returning guardian in the relay's own process
 
 **Decision:** a link's own thread serves whatever the kernel has cached, small records share one write, and a backlog's mailboxes leave a full cache at once.
-**Both aims are missed:** half of a bare TLS server's guardians on one core, and 6.5 times as many on eight. [figures.md](../docs/figures.md#one-relay) has the result.
+**Both aims are missed:** half of a bare TLS server's guardians on one core, and 6.5 times as many on eight. `docs/figures.md` of 0.9.0 has the result.
 
 ## The roofline
 

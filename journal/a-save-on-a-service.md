@@ -1,7 +1,7 @@
 # A save on a service
 
 **Result:** with members online on several relays, a save's median wait over its floor fell from 200 to 85 ms on one machine. **Both targets are missed.** In a load of 20 s, 98% of saves are on time, and not 99%.
-A save costs the servers 1.7 times what it costs two relays of 0.7.0, down from 2.0, and not the same. [figures.md](../docs/figures.md#all-servers-together) has the latest runs.
+A save costs the servers 1.7 times what it costs two relays of 0.7.0, down from 2.0, and not the same. `docs/figures.md` of 0.9.0 has the latest runs.
 [a-commits-waits.md](a-commits-waits.md) has what came next.
 
 ## Why saves were late

@@ -92,7 +92,7 @@ took from 24 to 184 microseconds from one run to the next, by how soon the other
 
 ## Listing, and the program's start
 
-Timing `put`, `get`, `list`, `import` and `sync` through each interface left two large gaps to Rust. [figures.md](../docs/figures.md#through-python-and-the-program) has the table.
+Timing `put`, `get`, `list`, `import` and `sync` through each interface left two large gaps to Rust. `docs/figures.md` of 0.9.0 has the table.
 
 | Gap | Tried | Result |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # What a byte of a large value costs
 
 **Decision:** a relay commits a fast upload 1 MiB at a time, and neither store copies a large row more than it must. Frames, signatures and buffered writes stay as they are.
-The aims of 150 MB for each CPU second for an upload, and 400 for a guardian's copy, are missed: see [figures.md](../docs/figures.md#large-values).
+The aims of 150 MB for each CPU second for an upload, and 400 for a guardian's copy, are missed: see `docs/figures.md` of 0.9.0.
 
 ## What a byte meets
 

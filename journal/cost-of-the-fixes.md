@@ -1,6 +1,6 @@
 # What the fixes since 0.6.0 cost the main job
 
-`fleet bench`, each commit in turns with 6a26ea1, three runs each. [figures.md](../docs/figures.md#the-main-benchmark) lists the last runs.
+`fleet bench`, each commit in turns with 6a26ea1, three runs each. `docs/figures.md` of 0.9.0 lists the last runs.
 
 | Medians, 6a26ea1's first | 1d0ccc8 | 0de4695 | e692df3 |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # The order of photos and notes
 
 **Decision:** notes first, then pending photos in the order of their arrival, then further copies, across all of a phone's links. Uploads wait for no download.
-A guardian gives a bulk receipt for each device. [order.md](../docs/protocol/order.md) has the rules, and [figures.md](../docs/figures.md#photos-in-short-wakes) the results.
+A guardian gives a bulk receipt for each device. [order.md](../docs/protocol/order.md) has the rules, and `docs/figures.md` of 0.9.0 the results.
 
 ## The problem
 

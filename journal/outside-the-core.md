@@ -1,7 +1,7 @@
 # What a phone costs outside its core
 
 **Decision:** an opening reads only the parts of its logs that are in use, a small commit makes fewer file calls, a closed phone leaves its thread to the next,
-and a release compiles each crate as one unit. **The aim of half of 0.7.0's CPU for a fact is still missed.** [figures.md](../docs/figures.md#the-main-benchmark) has the result.
+and a release compiles each crate as one unit. **The aim of half of 0.7.0's CPU for a fact is still missed.** `docs/figures.md` of 0.9.0 has the result.
 
 ## The problem
 

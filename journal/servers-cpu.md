@@ -5,7 +5,7 @@
 ## How it is measured
 
 `cargo bench --bench relay -- guardians` and `-- saves` play the same puppets against two relays on folders, or against a service from the launcher. Every fact that comes back is
-compared with its upload. 0.7.0 got the same benchmark without the service. [figures.md](../docs/figures.md#all-servers-together) has the runs against it.
+compared with its upload. 0.7.0 got the same benchmark without the service. `docs/figures.md` of 0.9.0 has the runs against it.
 
 | | Target | Reached |
 | --- | --- | --- |

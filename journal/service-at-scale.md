@@ -2,7 +2,7 @@
 
 **One cell carries the peak of 2 million people and half their storm, and two cells just carry all of it. Saves go on 22 to 28 s after a site is lost.
 Four cells carry 2.3 times the load of one, and less with more relays.**
-[figures.md](../docs/figures.md#many-machines) has the last figures. The first trials come first here, then [four more rounds](#four-more-rounds), and last [the release candidate](#the-release-candidate).
+`docs/figures.md` of 0.9.0 has the last figures. The first trials come first here, then [four more rounds](#four-more-rounds), and last [the release candidate](#the-release-candidate).
 
 ## One machine
 
@@ -207,7 +207,7 @@ The way in which relays commit has changed since round 4, so its three questions
 2. Do 12 relays still halve what four cells carry, if each relay has a machine and a tunnel of its own?
 
 These ten runs of 3052ca17, and one of round 4's build, took 216 core-hours on three sets of machines that shared nothing. Every run ended with an audit, and none found a violation.
-[figures.md](../docs/figures.md#many-machines) has all but the following.
+`docs/figures.md` of 0.9.0 has all but the following.
 
 **The storm on two cells missed 99.9%, which round 4 had met.** We suspected the new code, and so ran both builds on the same machines:
 

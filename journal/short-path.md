@@ -3,7 +3,7 @@
 **Decision:** a calm journal skips the duties that facts and receipts cannot give work. A lone relay passes runs on before its sync, and
 a woken guardian first gives the receipts that a device waits for. Each phone keeps its own thread, and no news waits longer than it did.
 
-**The aim was half of 0.7.0's CPU for a fact, and it was missed by far.** [figures.md](../docs/figures.md#the-main-benchmark) has the result.
+**The aim was half of 0.7.0's CPU for a fact, and it was missed by far.** `docs/figures.md` of 0.9.0 has the result.
 The first verdict was that a change of rules would close the gap, with fewer frames and commits. That was wrong: [such changes](#changes-of-rules-that-lost) gain 1 to 6% each.
 All of the core's logic, on phones and relays, is 23% of the CPU and some of the allocator's 10%. If both were free, the figure would rise by half.
 The rest is the kernel (33%), cryptography (14%), and the stores, TLS and runtime (20%).

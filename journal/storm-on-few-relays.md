@@ -28,7 +28,7 @@ The first two rows differ in the kill too, so they do not show what the changes 
 
 ## On one machine
 
-[The benchmark](../docs/figures.md#one-relay) misses its aims of 300 guardians a second on one core and 1,800 on eight, and meets that of 300 from a cold disk. At a twentieth of the
+The benchmark (`docs/figures.md` of 0.9.0) misses its aims of 300 guardians a second on one core and 1,800 on eight, and meets that of 300 from a cold disk. At a twentieth of the
 size and before the changes above, a guardian cost one core 4.4 ms. At full size just after them she cost 8.4. Both runs shared their cores with other work, and two runs of the same
 small build gave 4.4 and 7.5. So whether the leaves made the warm case dearer is not known.
 

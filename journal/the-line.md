@@ -14,7 +14,7 @@ it, because its guardians came a few at a time. With guardians that come at a fi
 | 1.5 times | 37 | 1 s | 10,723 | 1.5 GiB |
 | 3 times | 0 | 34 s | 13,686 | 1.6 GiB |
 
-[figures.md](../docs/figures.md#one-relay-under-overload) has the trial today, from a quieter machine. The causes, from reading the code:
+`docs/figures.md` of 0.9.0 has the trial today, from a quieter machine. The causes, from reading the code:
 
 - The gate shut only once every frame was late, and then for everybody, including those whose mailboxes had just been read.
 - Each relay chose by luck. A guardian needs most of its relays, so everybody got a part.

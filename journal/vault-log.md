@@ -10,7 +10,7 @@ A fact of 500 bytes made 2.5 changes on phones: a save, receipts and a view. Eac
 
 ## What each step gained
 
-One run each of `benches/disk_use/run` on the tests' build. [figures.md](../docs/figures.md#syncs-and-flash-on-a-phone) has the result on other seeds, with the fixes below.
+One run each of `benches/disk_use/run` on the tests' build. `docs/figures.md` of 0.9.0 has the result on other seeds, with the fixes below.
 
 | Step | Identities | Syncs for a fact | KB of flash |
 | --- | --- | --- | --- |
