@@ -45,12 +45,31 @@ A pass went key by key, with the deletes first and in the main lane. So the old 
 Only deletes said that they were of a batch, by listing the fact before them. That entry also kept a replaced delete from any compaction for as long as the renamed value lived. Each write of a batch now has a mark of 7 bytes.
 Batches that share a key are one group, so a value that was renamed twice moves once. A group of over 256 keys or 128 MiB falls back too.
 
-The founder's first pass makes no groups. It replaces nothing, and an app that keeps an index in each batch would tie all its data into one.
-Until its mark is acknowledged, the successor lacks large values whether or not they were renamed, and the former identity is kept.
+### The copy of a batch is a batch
+
+At first that run was no batch in the successor, and three things went wrong. Now every pass writes it with the notes of any batch, which one type makes for both (`Notes`).
+
+| What went wrong | Why | Now |
+| --- | --- | --- |
+| A save under the old name settled first, and the film had no settled name. | The end spared nothing. | It spares the copies that it ends, and their twins, since a replaced twin ends the others. |
+| The founder had a note acknowledged without its photo. | Its first pass made no groups, for fear that an app's index would tie all its data into one. | It makes groups like any pass. One that is too large falls back, as it does there. |
+| A rename to a name that was taken showed both names. | The run could only go into the device's own stream, where it would have replaced the other value. | It goes into the first stream in which it replaces nothing that must stay. An end names its copies, and needs no descent. |
+
+Two places took an empty list for the sign of a pass's write, and now pass over notes. An end that spares stays only while it is pending: if it stayed for good, renames back and forth would use up the side streams.
+A new seat repeats no part of a copied batch, since the next pass redoes it.
+
+**Cost.** Small values wait with the large ones of their group, and the founder signs a run for each group. These are single runs of `succeed` in the tests' world, on a busy machine:
+
+| The former journal has n times | n = 2,000 | n = 8,000 |
+| --- | --- | --- |
+| Two plain puts | 0.17 s | 0.69 s |
+| A batch of two puts | 0.35 s | 1.40 s |
+| A batch of a put and one shared index, which falls back | 0.10 s | 0.42 s |
+
+**Left.** A group falls back if it is too large, if a key needs several copies or has a value in doubt, or if another pass's copy of a key is still pending. Two values of a key need two logs, and no run spans those.
+Copying batch by batch, in their order, would lift the limit on size. But a key has only its last value copied, so the earlier batches would lack theirs.
 
 ## A new seat
 
 A phone that was seated afresh saved its batch again key by key, so another device could show a caption without its photo. Seed 54100090 of `hostile --kind batches` found that.
 It now saves the batch's last words as one batch. Only if their lists have outgrown a run does it go key by key, with the deletes behind the puts.
-
-**Not built.** A copied batch has no marks and spares nothing, so a second successor, or a save in the first, treats its keys one by one. The former journal has the batch until the copies are acknowledged.

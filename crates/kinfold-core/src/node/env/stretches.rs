@@ -111,9 +111,14 @@ impl Stretch {
         Self { log, first: 1, last: 0, which: Which::Bare }
     }
 
-    /// Whether it is no range of writes, but a hash or another such note.
+    /// Whether it is no range of writes, but a hash or a note of a batch.
     pub fn is_empty(&self) -> bool {
         self.last == 0
+    }
+
+    /// Whether it is such a note, and so replaces no write.
+    pub fn is_note(&self) -> bool {
+        self.is_empty() && self.hash().is_none()
     }
 
     /// This, and the writes of any sitting that are before it by both position and clock.

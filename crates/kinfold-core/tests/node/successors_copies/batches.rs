@@ -1,4 +1,4 @@
-//! A further pass brings a batch whole or not at all (R1).
+//! A pass brings a batch whole or not at all (R1).
 
 use super::*;
 
@@ -20,6 +20,11 @@ fn with_a_renamed_film(names: &[&str]) -> World {
 
 fn apply(world: &mut World, changes: &[KeyEdit]) {
     world.call(SECOND, |node| node.apply(changes, &[])).unwrap();
+}
+
+fn add_photo(world: &mut World) {
+    let photo = KeyEdit::Put("photo".into(), bytes(2, 100_000));
+    apply(world, &[KeyEdit::Put("album".into(), b"has the photo".into()), photo]);
 }
 
 fn names(world: &mut World, phone: usize, scope: Scope) -> Vec<&'static str> {
@@ -81,8 +86,7 @@ fn a_rename_to_a_name_that_the_successor_has_taken_ends_the_old_one_last() {
 #[test]
 fn a_note_is_copied_with_the_photo_of_its_batch() {
     let mut world = with_a_renamed_film(&[]);
-    let photo = KeyEdit::Put("photo".into(), bytes(2, 100_000));
-    apply(&mut world, &[KeyEdit::Put("album".into(), b"has the photo".into()), photo]);
+    add_photo(&mut world);
     join_with_metered_guardians(&mut world);
     assert!(world.settled(OWNER, "album").is_empty());
     set_metered(&mut world, false);
@@ -91,8 +95,7 @@ fn a_note_is_copied_with_the_photo_of_its_batch() {
 }
 
 #[test]
-#[should_panic(expected = "the film has both names")]
-fn known_issue_a_rename_to_a_name_that_the_successor_has_taken_has_exactly_one_name_all_along() {
+fn a_rename_to_a_name_that_the_successor_has_taken_has_exactly_one_name_all_along() {
     let mut world = with_a_renamed_film(&["wedding"]);
     world.put(OWNER, "wedding", b"her own");
     join_with_metered_guardians(&mut world);
@@ -100,9 +103,18 @@ fn known_issue_a_rename_to_a_name_that_the_successor_has_taken_has_exactly_one_n
 }
 
 #[test]
-#[should_panic(expected = "the film has no name")]
-fn known_issue_a_save_under_the_old_name_leaves_the_film_to_a_copied_rename() {
+fn a_save_under_the_old_name_leaves_the_film_to_a_copied_rename() {
+    assert_save_leaves_film(with_a_renamed_film(&["wedding"]));
+}
+
+#[test]
+fn a_save_under_the_old_name_leaves_the_film_to_a_rename_beside_another_value() {
     let mut world = with_a_renamed_film(&["wedding"]);
+    world.put(OWNER, "wedding", b"her own");
+    assert_save_leaves_film(world);
+}
+
+fn assert_save_leaves_film(mut world: World) {
     join_with_metered_guardians(&mut world);
     meet(&mut world, &[OWNER], &[SECOND]);
     assert_eq!(names(&mut world, OWNER, Scope::Latest), ["wedding"]);
@@ -111,19 +123,73 @@ fn known_issue_a_save_under_the_old_name_leaves_the_film_to_a_copied_rename() {
     wake(&mut world, &[OWNER]);
     assert!(world.acked(OWNER, note));
     assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"], "the film has no name");
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert_eq!(world.settled(OWNER, "film"), [b"note"]);
 }
 
 #[test]
-#[should_panic(expected = "half of the batch is acknowledged")]
-fn known_issue_the_founder_copies_a_note_with_the_photo_of_its_batch() {
+fn a_new_seat_leaves_the_copy_of_a_rename_to_the_next_pass() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    join_with_metered_guardians(&mut world);
+    let phone = world.peers[SECOND].key;
+    world.propose(OWNER, Operation::RemoveDevice(phone));
+    wake(&mut world, &[OWNER]);
+    world.enlist(OWNER, Role::Device, &[SECOND]);
+    world.propose(OWNER, Operation::AddDevice(phone));
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
+    set_metered(&mut world, false);
+    copy(&mut world, SECOND).unwrap();
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert_eq!(world.settled(OWNER, "wedding").len(), 1);
+}
+
+#[test]
+fn the_founder_copies_a_note_with_the_photo_of_its_batch() {
     let mut world = World::new(0);
-    let photo = KeyEdit::Put("photo".into(), bytes(2, 100_000));
-    apply(&mut world, &[KeyEdit::Put("album".into(), b"has the photo".into()), photo]);
+    add_photo(&mut world);
+    assert_founder_copies_whole(world);
+}
+
+/// The founder copies an album and a photo of one batch, and the guardians fetch only its main lane.
+fn assert_founder_copies_whole(mut world: World) {
     meet(&mut world, &ROSTER, &[]);
     succeed(&mut world);
     set_metered(&mut world, true);
     found(&mut world);
     wake(&mut world, &[OWNER]);
-    let [album, photo] = ["album", "photo"].map(|key| world.settled(OWNER, key).len());
-    assert_eq!(album, photo, "half of the batch is acknowledged");
+    let has_album = world.settled(OWNER, "album").contains(&b"has the photo".to_vec());
+    let has_photo = !world.settled(OWNER, "photo").is_empty();
+    assert_eq!(has_album, has_photo, "half of the batch is acknowledged");
+    set_metered(&mut world, false);
+    wake(&mut world, &[OWNER]);
+    assert!(["album", "photo"].iter().all(|key| !world.settled(OWNER, key).is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "half of the batch is acknowledged")]
+fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_two_values() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(OWNER, "album", b"concurrent");
+    add_photo(&mut world);
+    assert_founder_copies_whole(world);
+}
+
+#[test]
+#[should_panic(expected = "half of the batch is acknowledged")]
+fn known_issue_batches_are_copied_whole_though_they_tie_more_keys_than_one_holds() {
+    let mut world = World::new(0);
+    for page in 0..2 {
+        let keys = (0..200).map(|it| format!("caption {page} {it}")).chain(["album".into()]);
+        apply(
+            &mut world,
+            &Vec::from_iter(keys.map(|it| KeyEdit::Put(it.as_str().into(), vec![1]))),
+        );
+    }
+    add_photo(&mut world);
+    assert_founder_copies_whole(world);
 }

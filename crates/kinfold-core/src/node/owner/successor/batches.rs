@@ -1,7 +1,8 @@
 //! A pass brings a batch whole (R1, R20).
 //!
-//! It writes the copies and ends of a batch's keys as one run, behind all their chunks. Where they cannot be one
-//! run, only the pass's list ends what the batch has deleted, and that follows all the copies.
+//! The copies and ends of a batch's keys are a batch again: one run behind all their chunks, with the notes of
+//! any other. Where they cannot be one run, only the pass's list ends what the batch has deleted, and that follows
+//! all the copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +15,9 @@ use crate::node::owner::values::index::RESERVED;
 use crate::{Key, Result};
 
 impl Copying<'_, '_> {
-    /// Whether `plan` brings a part of a batch. The founder's first pass changes nothing that shows, and is
-    /// one whole as it is.
+    /// Whether `plan` brings a part of a batch.
     pub(super) fn brings_batch(&self, key: &Key, plan: &Plan) -> bool {
-        (self.pass.copied.is_some() || self.pass.own.seat > 0)
-            && !plan.batches.is_empty()
-            && plan.has_writes()
-            && !self.pass.parted.contains(key)
+        !plan.batches.is_empty() && plan.has_writes() && !self.pass.parted.contains(key)
     }
 
     /// Copies `key` with all that its batches tie to it, if that can be one run.
@@ -47,7 +44,11 @@ impl Copying<'_, '_> {
             }
         }
         plans.retain(|_, plan| plan.has_writes());
-        self.write_together(&plans)?;
+        let Some(stream) = self.stream_for(&plans)? else {
+            self.pass.parted.extend(plans.into_keys());
+            return Ok(());
+        };
+        self.write_together(stream, &plans)?;
         for plan in plans.into_values() {
             self.pass.count += u64::from(!plan.values.is_empty() || !plan.outdated.is_empty());
             self.pass.replaced.extend(plan.outdated);

@@ -14,6 +14,7 @@ use super::kept::Kept;
 use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
@@ -172,12 +173,16 @@ impl From<Origin> for StoredOrigin {
 impl Mutation<'_> {
     /// Whether a pass may have written it. The owner's delete of a pending copy looks just like an end.
     pub fn is_of_pass(&self) -> bool {
-        let is_end =
-            self.value.bytes().is_none() && self.dismissed.as_ref().is_some_and(Vec::is_empty);
+        let is_end = self.value.bytes().is_none() && dismisses_nothing(self.dismissed.as_ref());
         let is_reserved = self.context.starts_with(RESERVED);
         let origin = self.origin.as_ref().filter(|it| !it.is_kept());
         origin.is_some_and(|it| it.original.is_some() || is_reserved || is_end)
     }
+}
+
+/// Whether a write with this `list` replaces none by it, as all those of a pass.
+pub(super) fn dismisses_nothing(list: Option<&Dismissed>) -> bool {
+    list.is_some_and(|it| it.iter().all(Stretch::is_note))
 }
 
 impl Write {

@@ -9,18 +9,22 @@ use super::Copying;
 use super::doubts::DELETES;
 use super::judging::{Kind, Source};
 use super::marks::MARKS;
-use super::origin::{ENDS_MAX, Origin, Original, SaveId, TRAILING_ENDS};
+use super::origin::{ENDS_MAX, Origin, Original, SaveId, TRAILING_ENDS, dismisses_nothing};
 use super::planning::Plan;
 use crate::ids::encode_into;
 use crate::journal::Cut;
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
-use crate::node::owner::values::body::{Mutation, UNDATED, Value};
+use crate::node::owner::values::body::{Dismissed, Mutation, UNDATED, Value};
+use crate::node::owner::values::write::batch::Notes;
 use crate::node::owner::values::writes::Write;
 use crate::proposal::Span;
 use crate::{Head, Key, Lane, LogId, Result, Version};
 
 /// A stream of this device, as 0 for its own or the number of a side stream, and a lane.
 pub(super) type Log = (usize, Lane);
+
+/// What follows the value in a write of a pass: the notes of its batch, and what it says of the former journal.
+type Trailer = (Dismissed, Origin);
 
 const OWN: usize = 0;
 /// The side stream that ends copies and sets values aside. None of its values shows, so its writes replace none.
@@ -52,7 +56,7 @@ impl Copying<'_, '_> {
         if values.is_empty() && ends.is_empty() {
             return Ok(());
         }
-        let staying = staying(held, ends);
+        let staying = self.staying(held, ends);
         let own = staying.is_empty().then_some(OWN);
         let mut streams = Vec::from_iter(own);
         if values.len() > streams.len() {
@@ -63,10 +67,16 @@ impl Copying<'_, '_> {
         for value in rest {
             self.set_aside(key, value)?;
         }
-        let parents = if own.is_some() { self.parents_over(held.iter())? } else { Vec::new() };
+        let parents = self.parents_over(own.unwrap_or(ENDING), held.iter())?;
+        let origin = Origin { original: None, ends: ends.into() };
         let mut below = Vec::new();
         let [first, others @ ..] = values else {
-            return self.end((own.unwrap_or(ENDING), Lane::Main), key, ends, parents);
+            return self.end(
+                (own.unwrap_or(ENDING), Lane::Main),
+                key,
+                (Vec::new(), origin),
+                parents,
+            );
         };
         // Values are ordered by their number of ancestors. So each follows all that the later ones
         // do, and at least one fact of its own log.
@@ -77,61 +87,122 @@ impl Copying<'_, '_> {
         if !others.is_empty() {
             self.begin_log((streams[0], lane_of(first)))?;
         }
-        let origin = Origin { original: None, ends: ends.into() };
         self.copy(streams[0], key, first, origin, [parents, below].concat()).map(drop)
     }
 
-    /// Writes the one copy or end of each of the `plans` as a run of this device's own stream, the ends last.
-    pub(super) fn write_together(&mut self, plans: &BTreeMap<Key, Plan>) -> Result<()> {
+    /// The first stream in which a write of each key of the `plans` replaces nothing that must stay.
+    pub(super) fn stream_for(&mut self, plans: &BTreeMap<Key, Plan>) -> Result<Option<usize>> {
+        let mut streams = Vec::from_iter(OWN..ENDING);
+        for (key, plan) in plans {
+            let staying = self.staying(&plan.held, &plan.ends());
+            if !staying.is_empty() {
+                let sides = self.sides_beside(key, &staying)?;
+                streams.retain(|it| sides.contains(it));
+            }
+        }
+        Ok(streams.first().copied())
+    }
+
+    /// Writes the one copy or end of each of the `plans` as a batch in `stream`, the ends last.
+    pub(super) fn write_together(
+        &mut self,
+        stream: usize,
+        plans: &BTreeMap<Key, Plan>,
+    ) -> Result<()> {
         let values = || plans.iter().filter_map(|(key, it)| Some((key, it, it.values.first()?)));
         let origin = |it: &Plan| Origin { original: None, ends: fitting(&it.ends()).into() };
-        let log = (OWN, values().map(|it| lane_of(it.2)).max().unwrap_or(Lane::Main));
+        let log = (stream, values().map(|it| lane_of(it.2)).max().unwrap_or(Lane::Main));
         let mut bytes = values().map(|it| it.2.version.bytes).sum();
-        for (Key { context, name }, plan) in plans {
-            bytes += (context.len() + name.len() + size_of_val(&origin(plan).ends[..])) as u64;
+        let mut ends = Vec::new();
+        for (key, plan) in plans {
+            let Origin { ends: names, .. } = origin(plan);
+            bytes += (key.context.len() + key.name.len() + size_of_val(&names[..])) as u64;
             bytes += WRITE_BYTES_MAX;
+            if plan.values.is_empty() {
+                let ended = Vec::from_iter(plan.held.iter().filter(|it| is_ended(it, &names)));
+                let ended = self.with_their_like(key, &ended)?;
+                ends.push((
+                    key,
+                    plan,
+                    Vec::from_iter(ended.iter().map(|it| it.head(self.successor))),
+                ));
+            }
         }
-        if values().next().is_some() {
+        let has_put = ends.len() < plans.len();
+        if has_put {
             self.check_can_copy(values().map(|it| it.2), bytes)?;
         }
-        let parents = self.parents_over(plans.values().flat_map(|it| &it.held))?;
-        let chunks = values().map(|it| self.copy_chunks(OWN, it.2, &parents));
+        let parents = self.parents_over(stream, plans.values().flat_map(|it| &it.held))?;
+        let chunks = values().map(|it| self.copy_chunks(stream, it.2, &parents));
         let chunks = chunks.collect::<Result<Vec<_>>>()?;
         self.owner.seal(self.successor)?;
+        let notes = Notes::new(self.id_of(log), plans.len(), has_put);
         for ((key, plan, value), spans) in values().zip(chunks) {
-            self.write_copy(log, key, (value, spans), origin(plan), parents.clone())?;
+            let trailer = (notes.of(None, &[]), origin(plan));
+            self.write_copy(log, key, (value, spans), trailer, parents.clone())?;
         }
-        for (key, plan) in plans.iter().filter(|(_, it)| it.values.is_empty()) {
-            self.end(log, key, &origin(plan).ends, parents.clone())?;
+        for (key, plan, ended) in ends {
+            self.end(log, key, (notes.of(self.tip(log), &ended), origin(plan)), parents.clone())?;
         }
         Ok(())
     }
 
-    /// The parents of a write in this device's own stream that takes the place of those `held`.
-    fn parents_over<'a>(&mut self, held: impl Iterator<Item = &'a Write>) -> Result<Vec<Head>> {
+    /// The parents of a write in `stream` that takes the place of those `held`.
+    fn parents_over<'a>(
+        &mut self,
+        stream: usize,
+        held: impl Iterator<Item = &'a Write>,
+    ) -> Result<Vec<Head>> {
+        if stream != OWN {
+            return Ok(Vec::new());
+        }
         let mut parents = self.owner.seen(self.successor)?;
-        let followed = held.filter(|it| self.may_follow(it.place));
-        parents.extend(followed.map(|it| it.head(self.successor)));
+        for write in held {
+            if self.may_follow(write.place) {
+                parents.push(match write.is_of_batch() {
+                    true => self.owner.end_of_run(self.successor, write.place)?,
+                    false => write.head(self.successor),
+                });
+            }
+        }
         Ok(parents)
     }
 
-    /// The side streams in which a write of `key` replaces none of the `staying` writes, nor a twin of one.
+    /// Those `held` writes that a write with these `ends` must not replace: values, and those whose lists still count.
+    fn staying<'a>(&self, held: &'a [Write], ends: &[SaveId]) -> Vec<&'a Write> {
+        Vec::from_iter(held.iter().filter(|it| {
+            (it.bytes.is_some() && !is_ended(it, fitting(ends)))
+                || !dismisses_nothing(it.dismissed.as_ref())
+                || (it.spares().next().is_some() && !self.successor.root.settled.has(it.place))
+        }))
+    }
+
+    /// The side streams in which a write of `key` replaces none of the `staying` writes, nor their like.
     fn sides_beside(&mut self, key: &Key, staying: &[&Write]) -> Result<Vec<usize>> {
-        let mut kept = Vec::from_iter(staying.iter().map(|it| it.place));
-        if kept.is_empty() {
+        if staying.is_empty() {
             return Ok(Vec::from_iter(1..ENDING));
         }
-        self.owner.seal(self.successor)?;
-        let newest = self.owner.newest(self.successor, key)?;
-        self.owner.visit_history(self.successor, key, newest, |write| {
-            kept.extend(staying.iter().any(|it| it.is_twin_of(write)).then_some(write.place));
-        })?;
-        let mut sides = Vec::new();
+        let (kept, mut sides) = (self.with_their_like(key, staying)?, Vec::new());
         for side in 1..ENDING {
             let below = self.below(side)?;
-            sides.extend(kept.iter().all(|it| !below.has(*it)).then_some(side));
+            sides.extend(kept.iter().all(|it| !below.has(it.place)).then_some(side));
         }
         Ok(sides)
+    }
+
+    /// Some `writes` of `key`, their twins, and the values that they spare.
+    fn with_their_like(&mut self, key: &Key, writes: &[&Write]) -> Result<Vec<Write>> {
+        self.owner.seal(self.successor)?;
+        let (newest, mut all) = (self.owner.newest(self.successor, key)?, Vec::new());
+        self.owner.visit_history(self.successor, key, newest, |other| {
+            let is_like = |it: &&Write| {
+                it.place == other.place
+                    || it.is_twin_of(other)
+                    || it.spares().any(|it| it.value.fact == other.fact)
+            };
+            all.extend(writes.iter().any(is_like).then(|| other.clone()));
+        })?;
+        Ok(all)
     }
 
     fn below(&mut self, stream: usize) -> Result<Cut> {
@@ -153,18 +224,14 @@ impl Copying<'_, '_> {
     fn begin_log(&mut self, log: Log) -> Result<()> {
         if log.1 == Lane::Main && self.tip(log).is_none() {
             let (key, now_s) = (Key::new(MARKS, "first"), self.owner.env.now.wall_s);
-            self.write(log, (&key, Value::Deleted), now_s, &Origin::default(), Vec::new())?;
+            self.write(log, (&key, Value::Deleted), now_s, &Trailer::default(), Vec::new())?;
         }
         Ok(())
     }
 
-    fn end(&mut self, log: Log, key: &Key, ends: &[SaveId], parents: Vec<Head>) -> Result<()> {
-        if !ends.is_empty() {
-            let (origin, now_s) =
-                (Origin { original: None, ends: ends.into() }, self.owner.env.now.wall_s);
-            self.write(log, (key, Value::Deleted), now_s, &origin, parents)?;
-        }
-        Ok(())
+    fn end(&mut self, log: Log, key: &Key, trailer: Trailer, parents: Vec<Head>) -> Result<()> {
+        let now_s = self.owner.env.now.wall_s;
+        self.write(log, (key, Value::Deleted), now_s, &trailer, parents).map(drop)
     }
 
     /// Copies one value into `stream`, whole or not at all. It names `source`, unless
@@ -184,7 +251,7 @@ impl Copying<'_, '_> {
         }
         let spans = self.copy_chunks(stream, source, &parents)?;
         let before = self.tip(log);
-        self.write_copy(log, key, (source, spans), origin, parents).map(|()| before)
+        self.write_copy(log, key, (source, spans), (Vec::new(), origin), parents).map(|()| before)
     }
 
     /// Fails unless all `values` can be read, and `bytes` fit. No compaction finds chunks that no write names.
@@ -222,7 +289,7 @@ impl Copying<'_, '_> {
         log: Log,
         key: &Key,
         (source, spans): (&Source, Vec<Span>),
-        mut origin: Origin,
+        (notes, mut origin): Trailer,
         parents: Vec<Head>,
     ) -> Result<()> {
         let version = &source.version;
@@ -237,7 +304,7 @@ impl Copying<'_, '_> {
         };
         let rank = self.read(|owner, former| owner.rank_of_copy(former, source))?;
         origin.original.get_or_insert(Original::of(version.save, source.first)).rank = Some(rank);
-        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)
+        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &(notes, origin), parents)
             .map(drop)
     }
 
@@ -266,7 +333,7 @@ impl Copying<'_, '_> {
         parents: Vec<Head>,
     ) -> Result<Head> {
         let now_s = self.owner.env.now.wall_s;
-        self.write(log, (key, Value::Whole(value)), now_s, &Origin::default(), parents)
+        self.write(log, (key, Value::Whole(value)), now_s, &Trailer::default(), parents)
     }
 
     fn write(
@@ -274,12 +341,12 @@ impl Copying<'_, '_> {
         log: Log,
         (key, value): (&Key, Value<'_>),
         saved_s: u64,
-        origin: &Origin,
+        (notes, origin): &Trailer,
         parents: Vec<Head>,
     ) -> Result<Head> {
         let is_copy = origin.original.is_some() && key.context != DELETES;
         let imprint = self.owner.env.imprint(saved_s);
-        let mut plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
+        let mut plain = Mutation::encode(key, value, imprint, Some(notes));
         encode_into(&mut plain, origin);
         let content = if is_copy { Content::Copy } else { Content::Record };
         self.write_fact(log, content, &plain, parents)
@@ -314,13 +381,8 @@ impl Copying<'_, '_> {
     }
 }
 
-/// Those `held` writes that a write with these `ends` must not replace. A copy dismisses nothing, so a write that does is one.
-pub(super) fn staying<'a>(held: &'a [Write], ends: &[SaveId]) -> Vec<&'a Write> {
-    let is_ended = |it: &Write| it.originals().any(|of| fitting(ends).contains(&of));
-    Vec::from_iter(held.iter().filter(|it| {
-        (it.bytes.is_some() && !is_ended(it))
-            || it.dismissed.as_ref().is_none_or(|it| !it.is_empty())
-    }))
+fn is_ended(write: &Write, ends: &[SaveId]) -> bool {
+    write.originals().any(|of| ends.contains(&of))
 }
 
 /// The `ends` that fit in a write. The pass's list ends the rest.

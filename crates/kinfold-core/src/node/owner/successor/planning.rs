@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::doubts::{self, is_aside};
 use super::judging::{Kind, Source, Verdict};
 use super::origin::SaveId;
-use super::placing::staying;
 use super::{Copied, Copying};
 use crate::journal::Place;
 use crate::node::owner::values::writes::Write;
@@ -55,12 +54,11 @@ impl Plan {
         !(self.values.is_empty() && self.outdated.is_empty() && self.unheard.is_empty())
     }
 
-    /// Whether a write in the device's own stream is the most that it takes to make the key safe.
+    /// Whether one write is the most that it takes to make the key safe.
     pub fn is_one_write(&self) -> bool {
         !(self.awaits_copy || self.awaits_doubts)
             && self.doubted.is_empty()
             && self.values.len() < 2
-            && (!self.has_writes() || staying(&self.held, &self.ends()).is_empty())
     }
 }
 

@@ -151,20 +151,29 @@ impl Owner<'_> {
     /// Repeats the put or delete at `place`, if that is one and is its key's last word. A batch waits for its last fact.
     fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        // What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
-        let saved = Mutation::decode(&plain).filter(|it| !it.is_of_pass());
-        let Some(saved) = saved else { return Ok(()) };
-        let key = Key::new(saved.context, saved.name);
+        let Some(saved) = Mutation::decode(&plain) else { return Ok(()) };
         if saved.is_of_batch() {
             let run = journal.segment_index(&mut self.env.rows, place)?;
             if place.seq + 1 == run.first + run.ids.len() as u64 {
                 let first = run.first.max(journal.root.settled.get(place.branch) + 1);
                 self.save_batch_again(journal, first, place, followed)?;
             }
-        } else if self.is_last_word(journal, &key, place, followed)? {
-            self.write_again(journal, &key, place, Lost::Dismiss)?;
+        } else if self.is_to_repeat(journal, &saved, place, followed)? {
+            self.write_again(journal, &Key::new(saved.context, saved.name), place, Lost::Dismiss)?;
         }
         Ok(())
+    }
+
+    /// What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
+    fn is_to_repeat(
+        &mut self,
+        journal: &Journal,
+        saved: &Mutation<'_>,
+        place: Place,
+        followed: &Cut,
+    ) -> Result<bool> {
+        let key = Key::new(saved.context, saved.name);
+        Ok(!saved.is_of_pass() && self.is_last_word(journal, &key, place, followed)?)
     }
 
     /// Repeats as one batch the last words among the writes from position `first` to `last`. If a put is
@@ -182,7 +191,7 @@ impl Owner<'_> {
             let Some(saved) = Mutation::decode(&plain) else { continue };
             let (key, is_put) =
                 (Key::new(saved.context, saved.name), saved.value.bytes().is_some());
-            if !self.is_last_word(journal, &key, place, followed)? {
+            if !self.is_to_repeat(journal, &saved, place, followed)? {
                 has_left_put |= is_put;
             } else if is_put || !has_left_put {
                 saves.push((key, journal.head_at(&mut self.env.rows, place)?, plain));

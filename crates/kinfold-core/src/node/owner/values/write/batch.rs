@@ -15,7 +15,7 @@ use crate::node::owner::values::spared::SPARED_MAX;
 use crate::node::owner::values::upload::Spool;
 use crate::node::owner::values::writes::Write;
 use crate::proposal::Span;
-use crate::{Error, Head, Key, Lane, Result, Scope};
+use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
 
 /// More than a fact of a batch gains after it was measured: its encryption, its chunks' place and its mark.
 const GROWTH_BYTES_MAX: u64 = 128;
@@ -38,6 +38,24 @@ pub(in crate::node) enum Chunks<'a> {
     Spooled(&'a Spool),
     /// It repeats this large value.
     Saved { save: Head, bytes: u64 },
+}
+
+/// What the writes of one run add to their lists, so that it is a batch. A lone write is none, nor are mere deletes.
+pub(in crate::node::owner) struct Notes {
+    mark: Option<Stretch>,
+}
+
+impl Notes {
+    pub fn new(log: LogId, writes: usize, has_put: bool) -> Self {
+        Self { mark: (writes > 1 && has_put).then_some(Stretch::of_batch(log)) }
+    }
+
+    /// Those of a write that follows the fact `before`. It is a put, or it spares the `deleted` values.
+    pub fn of(&self, before: Option<Head>, deleted: &[Head]) -> Dismissed {
+        let Some(mark) = self.mark else { return Vec::new() };
+        let spares = deleted.iter().filter_map(|&value| Some(Spare { value, batch: before? }));
+        spares.take(SPARED_MAX).flat_map(Spare::listed).chain([mark]).collect()
+    }
 }
 
 impl Chunks<'_> {
@@ -210,16 +228,16 @@ impl Owner<'_> {
         mut parents: Vec<Head>,
         writes: Vec<(&Key, Value, Dismissed)>,
     ) -> Result<Vec<Head>> {
-        let is_marked = writes.len() > 1 && writes.iter().any(|it| it.1.bytes().is_some());
+        let has_put = writes.iter().any(|it| it.1.bytes().is_some());
         let device = self.writer(journal)?;
-        let mark = Stretch::of_batch(self.own_log(journal, &device, lane)?);
+        let notes = Notes::new(self.own_log(journal, &device, lane)?, writes.len(), has_put);
         let mut saves = Vec::<Head>::new();
         for (key, value, mut list) in writes {
-            if let Some(&batch) = saves.last().filter(|_| is_marked && value.bytes().is_none()) {
-                let values = self.values_to_spare(journal, key)?.into_iter();
-                list.splice(..0, values.flat_map(|value| Spare { value, batch }.listed()));
-            }
-            list.extend(is_marked.then_some(mark));
+            let deleted = match has_put && value.bytes().is_none() {
+                true => self.values_to_spare(journal, key)?,
+                false => Vec::new(),
+            };
+            list.splice(..0, notes.of(saves.last().copied(), &deleted));
             let plain = self.encode_write(journal, key, value, Some(&list), None)?;
             saves.push(self.write_fact(
                 journal,

@@ -182,7 +182,11 @@ impl Owner<'_> {
 
     /// The head by which a fact descends from the one at `place`. It is the last of that run, which may be a
     /// batch and must then settle whole.
-    pub(super) fn end_of_run(&mut self, journal: &Journal, place: Place) -> Result<Head> {
+    pub(in crate::node::owner) fn end_of_run(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Head> {
         let run = journal.segment_index(&mut self.env.rows, place)?;
         let (settled, indexed) = (&journal.root.settled, &journal.root.local.indexed);
         let bound = if settled.has(place) { settled } else { indexed }.get(place.branch);
