@@ -107,6 +107,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Large values in a bucket](large-values-in-a-bucket.md)
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Objects that outlive their disk](objects-in-cells.md)
+- [What counts as a loss in a bucket, and what counts as progress](loss-and-progress-in-a-bucket.md)
 - [Backing cells up, and restoring them](backups-of-cells.md)
 - [Testing warrants, bars and leaving devices](testing-objects-and-removals.md)
 - [Testing lists of hashes](testing-lists-of-hashes.md)

@@ -14,7 +14,7 @@ Nine faults from other systems' public bug reports showed on 0.9.0.
 | A dead first name server cut the bucket off. | The late answer was dropped with its request. | The bucket uses the phones' look-ups. |
 | A session token expired. | Credentials were read once. | They are read again, and the last whole set stays. |
 
-**Kept against the plain rule.** "Only a clear absence or a wrong hash is a loss" would undo [the refill of an object that its server cannot read](unreadable-object-never-refilled.md). So repeated errors still count, but only when they single out the object.
+Errors that single out one object, and a put's progress, are in [an entry of their own](../loss-and-progress-in-a-bucket.md).
 
 **The failed write's delete** skips the [warrant](../warrants.md), since no store can name that object. A machine that is cloned with its memory amid that very write is the exception, and members would refill those 4 MB.
 
@@ -28,9 +28,5 @@ Nine faults from other systems' public bug reports showed on 0.9.0.
 | A new relay failed its start behind a dead name server. | It waits for the name before its first request. Pushes and the bucket share `names::of_host`. | |
 | Versioning that was turned on later kept what was deleted, unseen. | Deletes wait, and the bucket has a fault. The verdict may be a minute old. | Only a warning: nothing would find that version again. |
 | `--mark-bucket` as root made folders that the relay could not write to. | It is refused. | Changing their owner, as root and in a folder that another user controls. |
-
-**Not built: one rule for errors.** SeaweedFS begins the answer for a rotten object and breaks it off. So a read could resume where it broke, and "twice no byte at the same place, though the answer began" could count as a wrong hash, with every error status unknown. An object that its server answers only with 500 would then never be refilled.
-
-**Left.** A put's progress is not measured, because the S3 client does not show it. Pieces that report when they are dropped would show only what the kernel has taken, which can be the whole object.
 
 **Tests.** `bucket/tests/s3.rs`, `credentials_are_read_again_and_the_last_whole_ones_stay`, `an_object_that_a_listing_leaves_out_is_not_uploaded_again` and `writes_that_keep_failing_are_tried_ever_more_rarely`.

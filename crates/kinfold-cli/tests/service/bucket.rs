@@ -206,8 +206,8 @@ async fn photos_go_through_rclone_and_outlast_an_outage_and_a_loss() {
     fs::write(&keys, "AWS_ACCESS_KEY_ID=relay\nAWS_SECRET_ACCESS_KEY=secret").unwrap();
     let mut rclone = Command::new("rclone");
     rclone.args(["serve", "s3", "--addr=127.0.0.1:0", "--auth-key=relay,secret", "--config="]);
-    // The test changes the folder behind its back.
-    rclone.arg("--dir-cache-time=0").arg(&served).stderr(fs::File::create(&log).unwrap());
+    // The test changes the folder behind its back. With 0, its cache is cleaned without a pause, and requests starve.
+    rclone.arg("--dir-cache-time=10ms").arg(&served).stderr(fs::File::create(&log).unwrap());
     let _rclone = Rclone(rclone.spawn().unwrap());
     let address = until("rclone to listen", || {
         let said = fs::read_to_string(&log).unwrap();

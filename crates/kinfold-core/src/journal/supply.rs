@@ -18,6 +18,8 @@ pub enum Miss {
     OutOfReach,
     /// A read has run out of time. That says nothing of its object, however often it happens.
     Late,
+    /// It has begun to answer with the object, and has broken off at a byte that it does not give when asked again.
+    Short,
     /// It is the relay's bucket, and lacks those bytes.
     Lost,
 }

@@ -1,6 +1,5 @@
 //! Between the S3 client and the network. That client expects Amazon's own answers, and believes any with the status 200.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -9,41 +8,33 @@ use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, RANGE};
 use http::{HeaderValue, Method, StatusCode};
 use object_store::ClientOptions;
 use object_store::client::{
-    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
-    HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
 use super::pages::{self, Signer};
-use crate::net::names;
+use super::progress::Progress;
 
-/// Makes clients that mend or refuse what a server says in another way than Amazon.
-#[derive(Debug)]
-pub(super) struct Dialects(pub Signer);
+/// A client that mends or refuses what a server says in another way than Amazon.
+#[derive(Clone, Debug)]
+pub(super) struct Interpreter(pub reqwest::Client, pub Signer);
 
-#[derive(Debug)]
-struct Interpreter(HttpClient, Signer);
-
-/// Looks names up as phones do, so an answer that is late for one request serves the next.
-#[derive(Debug)]
-pub(super) struct Names;
-
-impl HttpConnector for Dialects {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Interpreter(
-            ReqwestConnector::default().connect(options)?,
-            self.0.clone(),
-        )))
+impl HttpConnector for Interpreter {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait]
 impl HttpService for Interpreter {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(progress) = request.extensions_mut().remove::<Progress>() {
+            return progress.send(&self.0, request).await;
+        }
         let is_get = request.method() == Method::GET;
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
         let range = request.headers().get(RANGE).and_then(range_in);
         let marker = self.1.ask_by_marker(&mut request).await?;
-        let answer = self.0.execute(request).await?;
+        let answer = self.0.call(request).await?;
         if !is_get || answer.status() != StatusCode::OK {
             return Ok(answer);
         }
@@ -73,15 +64,6 @@ impl HttpService for Interpreter {
         head.headers.insert(CONTENT_RANGE, said.try_into().map_err(|_| foreign())?);
         head.headers.insert(CONTENT_LENGTH, range.len().into());
         Ok(HttpResponse::from_parts(head, whole.slice(range).into()))
-    }
-}
-
-impl DnsResolver for Names {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let host = host.to_owned();
-        Box::pin(
-            async move { Ok(names::of_host(&host).await?.iter().map(SocketAddr::ip).collect()) },
-        )
     }
 }
 

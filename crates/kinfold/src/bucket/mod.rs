@@ -18,6 +18,7 @@ mod folder;
 mod marker;
 mod options;
 mod pages;
+mod progress;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -40,12 +41,13 @@ use kinfold_core::layout::Site;
 use kinfold_core::limits::OBJECT_BYTES_MAX;
 use kinfold_core::{Bucket, Cell, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
+use self::progress::Progress;
 pub(crate) use self::stamps::Stamp;
 use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
@@ -57,7 +59,7 @@ use crate::{Error, Result};
 /// How long the bucket may take to begin an answer, and to go on with one.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const TRANSFER_WAIT: Duration = Duration::from_secs(15);
-/// A put that runs out of time doubles that of the next, up to this. One that takes under a quarter of it halves it.
+/// A put that stalls doubles the wait of the next, up to this. One that takes under a quarter of it halves it.
 const PUT_WAIT_MAX: Duration = Duration::from_secs(16 * 60);
 /// A new object is looked for this often, a second apart, since some servers show one late.
 const READ_BACKS_MAX: u32 = 3;
@@ -272,11 +274,16 @@ impl Client {
         Ok(all)
     }
 
-    /// The client shows no progress of a put. So puts that share a slow path are given more time until they fit.
+    /// It fails once it stalls. A folder shows no progress, nor do buffers that take a whole object, so the next waits longer.
     async fn put_patiently(&self, path: &Path, bytes: Vec<u8>) -> Result<(), Trouble> {
         let (wait, began) = (*self.shared.put_wait.lock(), Instant::now());
         let is_large = bytes.len() > OBJECT_BYTES_MAX / 2;
-        let put = self.within(wait, self.objects().await?.put(path, bytes.into())).await;
+        let (store, progress) = (self.objects().await?, Progress::begin());
+        let mut options = PutOptions::default();
+        options.extensions.insert(progress.clone());
+        let is_folder = self.shared.options.folder.is_some();
+        let body = if is_folder { bytes.into() } else { progress::in_pieces(bytes) };
+        let put = self.before(progress.stall(wait), store.put_opts(path, body, options)).await;
         match put {
             Err(Trouble::Silent) => *self.shared.put_wait.lock() = PUT_WAIT_MAX.min(2 * wait),
             Ok(_) if is_large && 4 * began.elapsed() < wait => {
@@ -289,7 +296,11 @@ impl Client {
 
     /// An object is lost only if the bucket says so twice, and has its marker in between.
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
-        let miss = |it: Trouble| if it == Trouble::Silent { Miss::Late } else { it.into() };
+        let miss = |trouble| match trouble {
+            Trouble::Silent => Miss::Late,
+            Trouble::Short => Miss::Short,
+            _ => Miss::OutOfReach,
+        };
         let counts = &self.shared.counts;
         counts.reads.fetch_add(1, Relaxed);
         let mut read = self.read_part(&path, range.clone()).await.map_err(miss)?;
@@ -307,6 +318,34 @@ impl Client {
 
     /// `None` if there is no such object, or it ends before `range`. Once an answer has begun, it only has to go on.
     async fn read_part(&self, path: &Path, range: Range<u64>) -> Result<Option<Vec<u8>>, Trouble> {
+        let mut bytes = Vec::new();
+        loop {
+            let rest = range.start + bytes.len() as u64..range.end;
+            let Some(answer) = self.begin_read(path, rest).await? else { return Ok(None) };
+            if self.shared.options.folder.is_some() {
+                return Ok(Some(self.within(TRANSFER_WAIT, answer.bytes()).await?.into()));
+            }
+            let (had, promised) = (bytes.len(), (answer.range.end - answer.range.start) as usize);
+            bytes.reserve_exact(promised);
+            let mut pieces = answer.into_stream();
+            loop {
+                match self.within(TRANSFER_WAIT, pieces.try_next()).await {
+                    Ok(Some(piece)) => bytes.extend_from_slice(&piece),
+                    Err(Trouble::Silent) => return Err(Trouble::Silent),
+                    _ if bytes.len() >= had + promised => return Ok(Some(bytes)),
+                    _ if bytes.len() == had => return Err(Trouble::Short),
+                    // It has broken off after some bytes, so the rest is asked for.
+                    _ => break,
+                }
+            }
+        }
+    }
+
+    async fn begin_read(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+    ) -> Result<Option<GetResult>, Trouble> {
         let store = self.objects().await?;
         let begin = async {
             match store.get_opts(path, GetOptions::new().with_range(Some(range.clone()))).await {
@@ -332,16 +371,7 @@ impl Client {
             }
             slow.insert(path.clone());
         }
-        let Some(answer) = begun? else { return Ok(None) };
-        if self.shared.options.folder.is_some() {
-            return Ok(Some(self.within(TRANSFER_WAIT, answer.bytes()).await?.into()));
-        }
-        let mut bytes = Vec::with_capacity((answer.range.end - answer.range.start) as usize);
-        let mut pieces = answer.into_stream();
-        while let Some(piece) = self.within(TRANSFER_WAIT, pieces.try_next()).await? {
-            bytes.extend_from_slice(&piece);
-        }
-        Ok(Some(bytes))
+        begun
     }
 
     fn wait<T>(
@@ -351,22 +381,36 @@ impl Client {
         self.shared.runtime.block_on(self.within(TRANSFER_WAIT, request))
     }
 
-    /// One request that runs out of time spares all others the wait, until the marker is found again.
     async fn within<T>(
         &self,
         wait: Duration,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Trouble> {
-        let trouble = match self.stop.run_until_cancelled(tokio::time::timeout(wait, request)).await
-        {
-            Some(Ok(Ok(answer))) => return Ok(answer),
-            Some(Ok(Err(error))) => {
+        self.before(tokio::time::sleep(wait), request).await
+    }
+
+    /// One request that runs out of time spares all others the wait, until the marker is found again.
+    async fn before<T>(
+        &self,
+        time_out: impl Future<Output = ()>,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Trouble> {
+        let timed = async {
+            tokio::select! {
+                biased;
+                answer = request => Some(answer),
+                () = time_out => None,
+            }
+        };
+        let trouble = match self.stop.run_until_cancelled(timed).await {
+            Some(Some(Ok(answer))) => return Ok(answer),
+            Some(Some(Err(error))) => {
                 if matches!(trouble::status_of(&error), Some(429 | 503)) {
                     *self.shared.throttled_at.lock() = Some(Instant::now());
                 }
                 error.into()
             }
-            Some(Err(_)) => self.shared.trouble.lock().insert(Trouble::Silent).clone(),
+            Some(None) => self.shared.trouble.lock().insert(Trouble::Silent).clone(),
             None => return Err(Trouble::Silent),
         };
         self.shared.counts.failures.fetch_add(1, Relaxed);

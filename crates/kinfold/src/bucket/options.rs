@@ -8,16 +8,17 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use kinfold_core::Keep;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
-use object_store::{Certificate, ClientOptions, CredentialProvider, ObjectStore, RetryConfig};
+use object_store::{CredentialProvider, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{Certificate, Url};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::dialects::{Dialects, Names};
+use super::dialects::Interpreter;
 use super::pages::Signer;
 use super::{ANSWER_WAIT, Trouble};
 use crate::files::read_text;
+use crate::net::names::Resolver;
 use crate::secrets::Secret;
 use crate::{Error, Result};
 
@@ -25,6 +26,7 @@ const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 const TOKEN: &str = "AWS_SESSION_TOKEN";
 const CREDENTIALS_AGE_MAX: Duration = Duration::from_secs(1);
+const CONNECT_WAIT: Duration = Duration::from_secs(5);
 
 /// Where a relay keeps large values and old facts. Set either `folder` or `url`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,32 +75,19 @@ impl BucketOptions {
         reason = "links use this provider, and a second would need another C library"
     )]
     pub(super) fn s3_client(&self, url: &str) -> Result<Arc<dyn ObjectStore>> {
-        let unusable = |error| Error::Invalid(format!("`[bucket]`: {}", Trouble::from(error)));
         let (endpoint, bucket) = split_url(url)?;
-        let mut client = ClientOptions::new()
-            .with_allow_http(endpoint.starts_with("http:"))
-            .with_dns_resolver(Arc::new(Names))
-            .with_timeout_disabled();
-        if let Some(path) = &self.ca_file {
-            let authorities = Certificate::from_pem_bundle(read_text(path)?.as_bytes()).ok();
-            let authorities = authorities.filter(|it| !it.is_empty()).ok_or_else(|| {
-                Error::Invalid(format!("{} holds no certificate in PEM", path.display()))
-            })?;
-            client = authorities.into_iter().fold(client, ClientOptions::with_root_certificate);
-        }
-        let needs_no_roots = self.ca_file.is_some() || endpoint.starts_with("http:");
         // The library takes the process's provider, and panics if there is none.
         rustls::crypto::ring::default_provider().install_default().ok();
+        let client = self.http_client(endpoint.starts_with("http:"))?;
         let signer = Signer {
             // Without any, the library would ask a cloud's metadata address.
             credentials: Arc::new(Credentials::open(self.clone())?),
             region: self.region.as_deref().map_or("us-east-1", str::trim).into(),
         };
         let s3 = AmazonS3Builder::new()
-            .with_client_options(client.with_no_system_certificates(needs_no_roots))
             .with_credentials(signer.credentials.clone())
             .with_region(&signer.region)
-            .with_http_connector(Dialects(signer))
+            .with_http_connector(Interpreter(client, signer))
             .with_endpoint(endpoint)
             .with_virtual_hosted_style_request(bucket.is_none())
             .with_bucket_name(bucket.unwrap_or_default())
@@ -110,6 +99,27 @@ impl BucketOptions {
                 ..Default::default()
             });
         Ok(Arc::new(s3.build().map_err(unusable)?))
+    }
+
+    fn http_client(&self, is_plain: bool) -> Result<reqwest::Client> {
+        let mut client = reqwest::Client::builder()
+            .user_agent("kinfold")
+            .https_only(!is_plain)
+            .http1_only()
+            .dns_resolver(Resolver)
+            .connect_timeout(CONNECT_WAIT);
+        if let Some(path) = &self.ca_file {
+            let authorities = Certificate::from_pem_bundle(read_text(path)?.as_bytes()).ok();
+            client = client.tls_certs_only(authorities.filter(|it| !it.is_empty()).ok_or_else(
+                || Error::Invalid(format!("{} holds no certificate in PEM", path.display())),
+            )?);
+        } else if is_plain {
+            client = client.tls_certs_only([]);
+        }
+        client.build().map_err(|error| {
+            let source = Box::new(error);
+            unusable(object_store::Error::Generic { store: "S3", source })
+        })
     }
 
     fn credentials(&self) -> Result<AwsCredential> {
@@ -135,6 +145,10 @@ impl BucketOptions {
         })?;
         Ok(AwsCredential { key_id, secret_key, token: take(TOKEN) })
     }
+}
+
+fn unusable(error: object_store::Error) -> Error {
+    Error::Invalid(format!("`[bucket]`: {}", Trouble::from(error)))
 }
 
 /// The credentials, and when they were last read. Temporary ones are replaced while the relay runs.

@@ -38,6 +38,8 @@ pub(crate) enum Trouble {
     Down(String),
     #[error("it does not answer in time")]
     Silent,
+    #[error("it begins to give an object, and breaks off before the next byte")]
+    Short,
     /// The answer says that a setting is wrong.
     #[error("{0}")]
     Refused(String),

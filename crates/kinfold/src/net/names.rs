@@ -52,6 +52,17 @@ pub async fn of_host(host: &str) -> io::Result<Vec<SocketAddr>> {
         .unwrap_or(last))
 }
 
+/// Has an HTTP client look names up as phones do, so an answer that is late for one request serves the next.
+#[cfg(feature = "relay")]
+pub struct Resolver;
+
+#[cfg(feature = "relay")]
+impl reqwest::dns::Resolve for Resolver {
+    fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
+        Box::pin(async move { Ok(Box::new(of_host(name.as_str()).await?.into_iter()) as _) })
+    }
+}
+
 /// The addresses of `host:port`. For an IPv4 address, those are what stands for it under NAT64.
 pub async fn look_up(name: String) -> io::Result<Vec<SocketAddr>> {
     if name.parse().is_ok_and(|it: SocketAddr| it.is_ipv6() || it.ip().is_loopback()) {

@@ -15,8 +15,6 @@ use crate::{Error, JournalId, Result, Time};
 
 /// An object is gathered in steps of this much, between which the mailbox takes saves.
 const STEP_BYTES: u64 = 256 << 10;
-/// An object counts as lost once this many hauls, seconds apart, have failed to read it from a bucket that was up.
-const FAILED_READS_MAX: u8 = 3;
 
 pub(super) struct Haul<'a> {
     pub relay: &'a Mailboxes,
@@ -72,20 +70,37 @@ impl Haul<'_> {
         if chore.lists { self.take_inventory(chore) } else { Ok(()) }
     }
 
-    /// A server that finds its own copy damaged answers with an error. Such an object stays until a
-    /// member has refilled it, so an error that passes after all costs an upload at most.
+    /// Tries each object that is in doubt, until it reads or is no longer needed.
     fn read_again(&self, chore: &mut Chore) -> Result<(), Halt> {
-        for (name, failures) in chore.unread.clone() {
-            let fails = self.look(|_, _, ledger| Ok(!ledger.lacks(&name)))?
-                && read_whole(self.bucket, self.id, name) == Err(Miss::OutOfReach);
-            if fails {
-                self.bucket.probe(self.id)?;
-                if failures + 1 < FAILED_READS_MAX {
-                    chore.unread.insert(name, failures + 1);
+        for (name, mut doubt) in chore.unread.clone() {
+            let has_asked = doubt.needs_copy();
+            let is_open = |it: Ledger| if has_asked { it.has(&name) } else { !it.lacks(&name) };
+            let read = self
+                .look(|_, _, ledger| Ok(is_open(ledger)))?
+                .then(|| read_whole(self.bucket, self.id, name));
+            match read {
+                Some(Err(Miss::OutOfReach | Miss::Short)) if has_asked => continue,
+                Some(Err(miss @ (Miss::OutOfReach | Miss::Short))) => {
+                    self.bucket.probe(self.id)?;
+                    doubt.note(miss, (self.clock)().monotonic_ms);
+                    chore.unread.insert(name, doubt);
+                    if doubt.needs_copy() {
+                        self.bucket.note_unreadable(self.id, name);
+                        chore.lost.insert(name);
+                    }
                     continue;
                 }
-                self.bucket.note_unreadable(self.id, name);
-                chore.lost.insert(name);
+                Some(Ok(bytes)) if has_asked && !bytes.is_empty() => {
+                    self.commit(|journal, rows| {
+                        Ledger::edit(journal, rows, |ledger, _| {
+                            ledger.note_readable(&name);
+                            Ok(())
+                        })
+                    })?;
+                    chore.lost.remove(&name);
+                    self.relay.have_compared(self.id);
+                }
+                _ => {}
             }
             chore.unread.remove(&name);
         }
@@ -173,7 +188,10 @@ impl Haul<'_> {
 
     /// Brings an object's bodies back into the rows, from where they leave with others.
     fn recall(&self, (name, spans): Thin, chore: &mut Chore) -> Result<(), Halt> {
-        let bytes = read_whole(self.bucket, self.id, name).inspect_err(|_| chore.doubt(name))?;
+        let Ok(bytes) = read_whole(self.bucket, self.id, name) else {
+            chore.doubt(name);
+            return Ok(self.bucket.probe(self.id)?);
+        };
         let is_rotten = std::cell::Cell::new(false);
         self.commit(|journal, rows| {
             if self.relay.quota().total_room_bytes(rows) < bytes.len() as u64 {

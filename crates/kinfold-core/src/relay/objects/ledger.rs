@@ -107,6 +107,13 @@ impl Ledger {
         }
     }
 
+    /// Takes that back, for an object that had only failed to read.
+    pub fn note_readable(&mut self, name: &ObjectName) {
+        if let Some(note) = self.named.get_mut(name) {
+            (note.is_lost, self.reviewed) = (false, None);
+        }
+    }
+
     pub fn date_facts(&mut self, journal: &Journal, now: Time) {
         if let Some((_, held)) = self.dated.take_if(|(at_s, _)| at_s.abs_diff(now.wall_s) > AGE_S) {
             self.old = held;

@@ -5,6 +5,7 @@
 
 mod borrowing;
 mod copying;
+mod doubt;
 mod haul;
 mod ledger;
 mod queue;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::ObjectName;
+use super::doubt::Doubt;
 use super::ledger::WRITING_S_MAX;
 use crate::journal::{Away, Journal};
 use crate::limits::OBJECT_BYTES_MAX;
@@ -36,8 +37,8 @@ pub(super) struct Chore {
     pub lists: bool,
     /// Objects that a read has found lost or rotten.
     pub lost: BTreeSet<ObjectName>,
-    /// Objects whose read has failed, and how many hauls have failed to read each since.
-    pub unread: BTreeMap<ObjectName, u8>,
+    /// Objects whose read has failed.
+    pub unread: BTreeMap<ObjectName, Doubt>,
     /// Logs with lost bodies that their author cannot give again.
     pub unheld: BTreeSet<LogId>,
     /// Lost bodies that a twin has in its objects. If the haul fails, the twin is asked again when a member next asks.
@@ -102,8 +103,10 @@ impl Chore {
             || !self.lost.is_empty()
             || !self.unheld.is_empty()
             || !self.offered.is_empty()
-            || self.unread.values().max() == Some(&0);
-        (is_urgent || (!self.is_early() && self.pause_tendings == 0))
+            || (self.vain_tries == 0 && self.unread.values().any(Doubt::is_new));
+        // New chunks do not wait out a pause that other work has earned.
+        let has_paused = self.pause_tendings == 0 || self.chunk_bytes > 0;
+        (is_urgent || (!self.is_early() && has_paused))
             && !std::mem::replace(&mut self.is_due, true)
     }
 }

@@ -274,37 +274,71 @@ fn one_read_of_a_rotten_object_has_all_such_objects_refilled() {
     assert_fetches_photos(&mut world, 4);
 }
 
+const MINUTE_MS: u64 = 60_000;
+
+/// The bytes that the owner's next wake uploads.
+fn refilled_bytes(world: &mut World) -> usize {
+    world.frames.clear();
+    assert_eq!(sync(world, OWNER), []);
+    uploaded_bytes(world)
+}
+
 #[test]
 fn an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works() {
-    for hides_names in [false, true] {
+    for (hides_names, is_short) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, bucket) = with_photos(2);
         make_first_unreadable(&bucket);
+        if is_short {
+            let state = &mut *bucket.state();
+            std::mem::swap(&mut state.short, &mut state.unreadable);
+        }
         bucket.state().hides_names = hides_names;
         assert_eq!(sync(&mut world, 2), MISSING);
         rest(&mut world);
-        world.frames.clear();
-        assert_eq!(sync(&mut world, OWNER), []);
-        assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&uploaded_bytes(&world)));
+        world.run_for(if is_short { 0 } else { 20 * MINUTE_MS });
+        assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&refilled_bytes(&mut world)));
         assert_fetches_photos(&mut world, 2);
     }
 }
 
 #[test]
-fn a_read_error_that_passes_loses_nothing_and_a_short_one_costs_no_upload() {
-    for lasts_ms in [1_000, 600_000] {
+fn errors_that_single_out_an_object_are_no_loss_and_it_is_tried_ever_more_rarely() {
+    let (mut world, bucket) = with_photos(1);
+    make_first_unreadable(&bucket);
+    assert_eq!(sync(&mut world, 2), MISSING);
+    bucket.state().reads = 0;
+    world.run_for(14 * MINUTE_MS);
+    assert!(refilled_bytes(&mut world) < 50_000, "it was taken for lost");
+    assert!((5..25).contains(&bucket.state().reads));
+}
+
+#[test]
+fn a_read_error_that_passes_loses_nothing_and_costs_no_upload() {
+    for lasts_ms in [1_000, 10 * MINUTE_MS, 60 * MINUTE_MS] {
         let (mut world, bucket) = with_photos(1);
         make_first_unreadable(&bucket);
         world.only(&[2]);
         world.run_for(lasts_ms);
         bucket.state().unreadable.clear();
         world.only(&[]);
+        world.run_for(lasts_ms.min(3 * MINUTE_MS));
         rest(&mut world);
         assert_fetches_photos(&mut world, 1);
-        world.frames.clear();
-        assert_eq!(sync(&mut world, OWNER), []);
-        assert!(
-            lasts_ms > 1_000 || (bucket.state().writes == 1 && uploaded_bytes(&world) < 50_000)
-        );
+        assert!(refilled_bytes(&mut world) < 50_000 && bucket.state().writes == 1, "{lasts_ms}");
+    }
+}
+
+#[test]
+fn a_new_photo_leaves_the_store_at_once_though_listings_have_long_failed() {
+    let (mut world, bucket) = with_photos(1);
+    bucket.state().hides_names = true;
+    let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
+    mailboxes.note_listed(world.journal, &[[9; 8]], world.time(RELAY)).unwrap();
+    rest(&mut world);
+    world.run_for(10 * MINUTE_MS);
+    for number in 1..3 {
+        upload(&mut world, number);
+        assert!(world.counters(RELAY).held_bytes < 50_000, "it waits out the listing's pause");
     }
 }
 

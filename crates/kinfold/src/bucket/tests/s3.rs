@@ -19,6 +19,8 @@ struct Server {
     delay: Duration,
     /// How long it takes to read each MiB of a request.
     pace: Duration,
+    /// If set, it heeds ranges, and breaks off each answer about an object after so many bytes, or at this offset.
+    breaks: Option<(usize, usize)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -42,6 +44,8 @@ impl Server {
             credentials_file: Some(credentials),
             ..Default::default()
         };
+        // Otherwise the kernel may take many megabytes that the server has yet to read.
+        socket2::SockRef::from(&listener).set_recv_buffer_size(128 << 10).unwrap();
         let server = Arc::<Mutex<Self>>::default();
         let served = server.clone();
         std::thread::spawn(move || {
@@ -63,12 +67,22 @@ impl Server {
             std::thread::sleep(self.pace);
         }
         let (status, body) = self.answer(&head[0], body);
+        let (mut part, mut sent, mut extra) = (0..body.len(), usize::MAX, String::new());
+        if let Some((bytes, offset)) = self.breaks
+            && let Some(range) = head.iter().find_map(|it| it.strip_prefix("range: bytes="))
+        {
+            part.start = range.split_once('-').unwrap().0.parse().unwrap();
+            sent = bytes.min(offset - part.start);
+            extra =
+                format!("content-range: bytes {}-{}/{}\r\n", part.start, part.end - 1, part.end);
+        }
         let kind = if body == GATEWAYS_PAGE { "text/html" } else { "binary/octet-stream" };
         let answer = format!(
-            "HTTP/1.1 {status} \r\ncontent-type: {kind}\r\n\
+            "HTTP/1.1 {status} \r\ncontent-type: {kind}\r\n{extra}\
              connection: close\r\netag: \"1\"\r\nx-amz-version-id: 1\r\n\
-             last-modified: Wed, 01 Jan 2020 00:00:00 GMT\r\ncontent-length: {}\r\n\r\n{body}",
-            body.len()
+             last-modified: Wed, 01 Jan 2020 00:00:00 GMT\r\ncontent-length: {}\r\n\r\n{}",
+            part.len(),
+            &body[part.clone()][..sent.min(part.len())]
         );
         if head[0].contains("/objects/") {
             std::thread::sleep(self.delay);
@@ -196,6 +210,17 @@ fn a_server_that_knows_no_range_and_refuses_each_head_is_read() {
 }
 
 #[test]
+fn a_read_that_breaks_off_goes_on_until_it_gets_no_further() {
+    let (server, bucket) = Server::start();
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    server.lock().objects.insert(bucket.client.object_path(ID, name).into(), "bodies".into());
+    for (offset, outcome) in [(6, Ok(b"bodies".into())), (2, Err(Miss::Short))] {
+        server.lock().breaks = Some((1, offset));
+        assert_eq!(read(&bucket.client, name, 0..9), outcome);
+    }
+}
+
+#[test]
 fn an_object_that_cannot_be_read_back_is_not_written_and_leaves_no_copy() {
     let (server, bucket) = Server::start();
     let reads = format!("GET /b/{KEY}/objects/").leak();
@@ -301,23 +326,24 @@ fn a_bucket_that_its_host_names_is_used_behind_a_dead_name_server() {
     assert_eq!(marked.client.list(ID), Ok(vec![name]));
 }
 
-/// How many tries a put takes that keeps moving, but needs four times as long as the first may take.
-fn tries_on_a_slow_path() -> usize {
-    let ((server, bucket), wait) = (Server::start(), Duration::from_millis(200));
+/// A put that keeps moving, but needs four times as long as it may stand still.
+fn put_on_a_slow_path(mebibytes: u32) {
+    let ((server, bucket), wait) = (Server::start(), Duration::from_millis(500));
     let Client { shared, .. } = &bucket.client;
-    (server.lock().pace, *shared.put_wait.lock()) = (wait / 4, wait);
-    let path = bucket.client.path("large");
-    let put = || shared.runtime.block_on(bucket.client.put_patiently(&path, vec![b'a'; 16 << 20]));
-    (1..=10).find(|_| put().is_ok()).expect("it never gets through")
+    (server.lock().pace, *shared.put_wait.lock()) = (4 * wait / mebibytes, wait);
+    let (path, bytes) = (bucket.client.path("large"), vec![b'a'; (mebibytes as usize) << 20]);
+    let put = shared.runtime.block_on(bucket.client.put_patiently(&path, bytes.clone()));
+    assert_eq!(put, Ok(()), "a put that was moving has failed");
+    assert!(server.lock().objects[path.as_ref()].as_bytes() == bytes);
 }
 
 #[test]
-fn a_put_on_a_slow_path_gets_through_in_the_end() {
-    assert!(tries_on_a_slow_path() < 10);
+fn a_put_fails_only_when_it_makes_no_progress() {
+    put_on_a_slow_path(16);
 }
 
 #[test]
 #[should_panic(expected = "a put that was moving has failed")]
-fn known_issue_a_put_fails_only_when_it_makes_no_progress() {
-    assert_eq!(tries_on_a_slow_path(), 1, "a put that was moving has failed");
+fn known_issue_a_put_that_buffers_take_whole_is_seen_to_move() {
+    put_on_a_slow_path(1);
 }

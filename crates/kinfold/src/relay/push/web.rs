@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
 use kinfold_core::PUSH_REQUEST_MS;
-use reqwest::dns::{Name, Resolve, Resolving};
 use reqwest::header::{HeaderValue, RETRY_AFTER};
 use reqwest::{Client, ClientBuilder, RequestBuilder, Url, redirect};
 use rustls::{ClientConfig, RootCertStore};
 use serde_json::Value;
 
-use crate::{Error, Result, net};
+use crate::net::names::Resolver;
+use crate::{Error, Result};
 
 /// A connection gets half of a request's time, so that a failure to make one is known as that.
 const REQUEST_MAX: Duration = Duration::from_millis(PUSH_REQUEST_MS);
@@ -37,9 +37,6 @@ pub struct Silence {
     pub may_have_left: bool,
     why: String,
 }
-
-/// It shares the relay's bound on look-ups, and nothing waits for one at the end.
-struct Resolver;
 
 pub fn url(text: &str) -> Option<Url> {
     Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https") && url.has_host())
@@ -106,14 +103,6 @@ fn asked_wait(value: &HeaderValue, now: SystemTime) -> Option<Duration> {
     let text = value.to_str().ok()?.trim();
     let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(now).ok();
     text.parse().ok().map(Duration::from_secs).or_else(until_date).map(|it| it.min(RETRY_AFTER_MAX))
-}
-
-impl Resolve for Resolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(
-            async move { Ok(Box::new(net::names::of_host(name.as_str()).await?.into_iter()) as _) },
-        )
-    }
 }
 
 #[cfg(test)]
