@@ -18,6 +18,7 @@ mod liars;
 mod logs;
 mod orphaned;
 mod poll;
+mod proofs;
 mod pruned;
 mod rebuild;
 mod retired;

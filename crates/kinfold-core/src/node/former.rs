@@ -9,7 +9,7 @@ use super::succession::if_readable;
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
 use crate::rows::{Rows, Table};
-use crate::statement::{Body, Kind, Section};
+use crate::statement::Body;
 use crate::{
     Busy, Error, FormerJournal, Hash, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status,
 };
@@ -147,9 +147,12 @@ impl Node {
         let mut known = self.env.lacked(journal)?;
         let record = self.env.vault.record(journal.id)?;
         known.extend(record.device.saves().chain(&record.shown).chain(&journal.root.local.waiting));
-        for proof in journal.statements(&mut self.env.rows, Section::STANDING, Kind::Proof)? {
-            if let Body::Proof { holds, .. } = proof.body {
-                known.extend(holds.heads);
+        for guardian in &journal.epoch.circle.guardians {
+            for device in &journal.epoch.devices {
+                let proof = journal.proof(&mut self.env.rows, guardian.key, device.seat.key)?;
+                if let Some(Body::Proof { holds, .. }) = proof {
+                    known.extend(holds.heads);
+                }
             }
         }
         Ok(self.lacks_uncopied(journal, known, copied)? || self.ends_amid_value(journal)?)

@@ -238,14 +238,14 @@ impl Env {
         let deal = self.deal_at(journal, journal.epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(false) };
         self.say_if_it_misses_copies(journal, me.1)?;
-        let mut all = true;
+        let (mut all, mut new) = (true, Vec::new());
         for challenge in journal.statements(&mut self.rows, Section::STANDING, Kind::Challenge)? {
             let Body::Challenge { nonce, facts } = challenge.body else { continue };
             let (device, digest) = (challenge.author, self.sample(journal, me.1, nonce, &facts)?);
             let Some(number) = journal.epoch.device(device).map(|it| it.number) else { continue };
-            let said = journal.statement(&mut self.rows, proof_slot(me.1, device))?;
+            let said = journal.proof(&mut self.rows, me.1, device)?;
             // What it held when it first answered is enough, since that was after the challenge.
-            let (named, signed) = match said.as_ref().map(|said| &said.body) {
+            let (named, signed) = match &said {
                 Some(Body::Proof { nonce: met, holds, share, .. }) if *met == nonce => {
                     // A guardian that has closed names the next epoch, which a deal may begin.
                     let is_same_deal = journal.epoch.dealt < holds.epoch.max(1);
@@ -265,14 +265,27 @@ impl Env {
                 continue;
             };
             let body = Body::Proof { device, nonce, digest, share, seal, holds };
-            if said.is_none_or(|said| said.body != body) {
-                self.say(journal, me.1, 0, body)?;
+            if said.as_ref() != Some(&body) {
+                new.push(body);
             }
         }
+        self.say_proofs(journal, me.1, new)?;
         if all {
             (journal.root.local.answered, journal.dirty) = (asked, true);
         }
         Ok(all)
+    }
+
+    /// Bundles them once every device has upgraded from 0.9.0, which reads no bundle.
+    fn say_proofs(&mut self, journal: &mut Journal, me: SeatKey, proofs: Vec<Body>) -> Result<()> {
+        let bundle = match journal.first_to_upgrade(&mut self.rows)? {
+            None => journal.bundle(&mut self.rows, me, &proofs)?,
+            Some(_) => None,
+        };
+        for body in bundle.map_or(proofs, |bundle| vec![bundle]) {
+            self.say(journal, me, 0, body)?;
+        }
+        Ok(())
     }
 
     /// What this guardian has vouched for, if it holds all of that.
@@ -323,8 +336,7 @@ impl Env {
             if proved.contains(&(seat.key, at)) {
                 continue;
             }
-            let proof = journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?;
-            match proof.map(|it| it.body) {
+            match journal.proof(&mut self.rows, seat.key, device.seat.key)? {
                 Some(
                     Body::Proof { digest: Some(digest), share, .. }
                     | Body::BareProof { digest, share, .. },
@@ -390,8 +402,4 @@ fn has_failed(guardian: &GuardianHealth, wall_s: u64) -> bool {
     guardian.needs_seat
         || guardian.trouble == Some(Trouble::Lied)
         || guardian.resigned_until_s.is_some_and(|until_s| until_s <= wall_s)
-}
-
-pub(super) fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {
-    Slot::of_proof(guardian, device)
 }

@@ -8,6 +8,7 @@
 mod approvals;
 mod bars;
 mod cells;
+mod challenges;
 mod closings;
 mod completeness;
 mod consents;

@@ -9,6 +9,7 @@ mod batches;
 mod behind;
 mod blind;
 mod bounds;
+mod bundles;
 mod cancels;
 mod cards;
 mod cells;

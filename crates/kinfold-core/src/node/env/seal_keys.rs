@@ -13,7 +13,7 @@ use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_FOR_A_DEAL, SEAL_KEYS_MAX};
 use crate::node::Env;
 use crate::roster::{Deal, Seat};
-use crate::statement::{Body, Slot};
+use crate::statement::Body;
 use crate::{Hash, JournalId, OperationState, Result};
 
 /// A challenge's nonce starts with this many bytes that name its round. A guardian gives one key a round.
@@ -115,11 +115,9 @@ impl Env {
         let Some(device) = self.device(journal).map(|it| it.seat.key) else {
             return Ok(Vec::new());
         };
-        let proof = journal.statement(&mut self.rows, Slot::of_proof(guardian.key, device))?;
+        let proof = journal.proof(&mut self.rows, guardian.key, device)?;
         let mut given = Vec::new();
-        if let Some(Body::Proof { nonce, seal, .. } | Body::BareProof { nonce, seal, .. }) =
-            proof.map(|proof| proof.body)
-        {
+        if let Some(Body::Proof { nonce, seal, .. } | Body::BareProof { nonce, seal, .. }) = proof {
             given.push((nonce, seal));
         }
         if let Some(Aside::SealKey { nonce, seal }) =

@@ -7,7 +7,7 @@ use crate::limits::DEAL_PATIENCE_S;
 use crate::node::env::standing::MaySign;
 use crate::node::{Env, Guardian};
 use crate::proposal::{Change, Proposal, ProposalId};
-use crate::statement::{Body, Kind, Letter, Section, Slot};
+use crate::statement::{Body, Kind, Letter, Section};
 use crate::{Result, SeatKey};
 
 impl Guardian<'_> {
@@ -65,9 +65,8 @@ impl Guardian<'_> {
             else {
                 continue;
             };
-            let proof = journal.statement(&mut self.env.rows, Slot::of_proof(seat, said.author))?;
-            if matches!(proof.map(|it| it.body), Some(Body::Proof { nonce: met, .. }) if met == nonce)
-            {
+            let proof = journal.proof(&mut self.env.rows, seat, said.author)?;
+            if matches!(proof, Some(Body::Proof { nonce: met, .. }) if met == nonce) {
                 continue;
             }
             let seal = self.env.give_seal_key(journal, device.number, nonce)?;

@@ -14,7 +14,7 @@ use crate::journal::Journal;
 use crate::limits::PROOF_DEALS_MAX;
 use crate::node::env::record::Moment;
 use crate::rows::Table;
-use crate::statement::{Body, Extent, Holds, Kind, Slot};
+use crate::statement::{Body, Extent, Holds};
 use crate::{Result, SeatKey};
 
 /// The challenges as of which a device is complete. They lie in the data folder with the facts that they
@@ -47,8 +47,7 @@ impl Owner<'_> {
         if before.whole == Some(challenged) {
             return Ok(());
         }
-        let proofs = journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Proof);
-        let seen = Some(proofs.map(|item| item.id).fold(0, u64::wrapping_add));
+        let seen = Some(journal.sum_of_proofs());
         if self.reader(journal).proofs_used == seen {
             return Ok(());
         }
@@ -118,10 +117,9 @@ impl Owner<'_> {
         let Some(device) = self.env.device(journal) else { return Ok(Vec::new()) };
         let mut proofs = Vec::new();
         for guardian in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
-            let slot = Slot::of_proof(guardian, device.seat.key);
             if !journal.is_revoked(guardian)
-                && let Some(proof) = journal.statement(&mut self.env.rows, slot)?
-                && let Body::Proof { nonce, holds, .. } = proof.body
+                && let Some(proof) = journal.proof(&mut self.env.rows, guardian, device.seat.key)?
+                && let Body::Proof { nonce, holds, .. } = proof
                 && let Some(at) = self.env.time_of(journal, nonce)
                 && !journal.is_liar(&mut self.env.rows, guardian)?
             {

@@ -10,7 +10,6 @@
 use super::Owner;
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::roster::Device;
-use crate::statement::Slot;
 use crate::{Error, Event, Key, Phase, Result, SeatKey};
 
 impl Owner<'_> {
@@ -37,12 +36,12 @@ impl Owner<'_> {
         }
         let (mut holders, mut full) = (0, 0);
         for (guardian, cover) in journal.epoch.circle.guardians.iter().zip(&journal.root.covers) {
-            let proof = Slot::of_proof(guardian.key, device.seat.key);
             if cover.places().any(|it| journal.seat_at(it) == device.number) {
                 holders += 1;
             } else if self.env.is_full(journal, guardian.key)? {
                 // One that has not answered this device may have made room since, or be lost.
-                full += usize::from(journal.item(&mut self.env.rows, proof)?.is_some());
+                let proof = journal.proof(&mut self.env.rows, guardian.key, device.seat.key)?;
+                full += usize::from(proof.is_some());
             }
         }
         let mut awaits = full > 0 && holders + full >= journal.epoch.quorum();
