@@ -10,7 +10,10 @@ use kinfold::limits::Limits;
 use kinfold::{Counters, Listener, Phone, PhoneOptions, Relay, RelayOptions};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+const HEAP: &str = "heap";
 
 /// What a child runs.
 #[derive(Serialize, Deserialize)]
@@ -56,7 +59,17 @@ impl Process {
     }
 
     pub fn read(&mut self) -> Reading {
-        writeln!(self.child.stdin.as_mut().unwrap()).unwrap();
+        self.ask("")
+    }
+
+    /// What its allocator has handed out. Finding that walks the heap, so it is no part of a reading.
+    #[allow(dead_code)]
+    pub fn heap_bytes(&mut self) -> u64 {
+        self.ask(HEAP)
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, question: &str) -> T {
+        writeln!(self.child.stdin.as_mut().unwrap(), "{question}").unwrap();
         let mut line = String::new();
         self.output.read_line(&mut line).unwrap();
         serde_json::from_str(&line).expect("the child died")
@@ -102,8 +115,19 @@ pub fn cpu() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
+#[allow(unsafe_code)]
+fn heap_bytes() -> usize {
+    // SAFETY: It takes no argument, and locks each of glibc's arenas as it reads that.
+    let info = unsafe { nix::libc::mallinfo2() };
+    info.uordblks + info.hblkhd
+}
+
 pub async fn report(counters: impl AsyncFn() -> Counters) {
-    for _ in std::io::stdin().lines() {
+    for line in std::io::stdin().lines() {
+        if line.unwrap() == HEAP {
+            println!("{}", heap_bytes());
+            continue;
+        }
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
         let bytes = |name| {
             let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();

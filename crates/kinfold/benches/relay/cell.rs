@@ -3,6 +3,7 @@
 //! The kernel's cache does not count toward that cap, so the files' pages are evicted each second.
 
 pub mod backup;
+pub mod crowd;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use kinfold::limits::FRAME_BYTES_MAX;
 use kinfold::puppets::Call;
 use kinfold::{Cause, Contact, Counters};
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::net::record::{Header, Kind};
 use crate::net::tls::{Credentials, Socket, connect, fault};
@@ -94,8 +96,8 @@ pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Dura
     let (rank, mut failures) = (call.dial_rank(below(256) as u8), 0);
     loop {
         let wait_ms = match timeout(DIAL, connect(&credentials, relay, rank)).await {
-            Ok(Ok(socket)) => {
-                let ended = converse(socket, &mut call, start, bytes_per_s).await;
+            Ok(Ok(mut socket)) => {
+                let ended = converse(&mut socket, &mut call, start, bytes_per_s).await;
                 if ended.is_ok() && call.turned_away_ms().is_none() {
                     return (start.elapsed(), call.counters);
                 }
@@ -115,13 +117,30 @@ pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Dura
     }
 }
 
+/// Makes a call on one link, which then stays open and idle for as long as the result is kept.
+pub async fn hold(relay: &Contact, mut call: Call) -> AbortOnDropHandle<io::Result<()>> {
+    let credentials = Credentials::new(&call.phone);
+    let mut socket = connect(&credentials, relay, call.dial_rank(0)).await.unwrap();
+    converse(&mut socket, &mut call, Instant::now(), u32::MAX).await.unwrap();
+    assert!(call.is_over(), "the relay has turned a phone away");
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut pings = true;
+        loop {
+            send(&mut socket, call.take_frames(u32::MAX.into()), pings).await?;
+            let Header { kind, bytes } = Header::read(&mut socket, FRAME_BYTES_MAX).await?;
+            socket.read_exact(&mut vec![0; bytes]).await?;
+            pings = kind != Kind::Ping;
+        }
+    }))
+}
+
 /// A number from 0 up to `end`, at random.
 pub fn below(end: u64) -> u64 {
     getrandom::u64().unwrap() % end.max(1)
 }
 
 async fn converse(
-    mut socket: Socket,
+    socket: &mut Socket,
     call: &mut Call,
     start: Instant,
     bytes_per_s: u32,
@@ -132,7 +151,7 @@ async fn converse(
     let mut step_left = step_bytes;
     while !call.is_over() && call.turned_away_ms().is_none() {
         let pings = std::mem::take(&mut owes_ping) || call.retry_ms().is_some();
-        send(&mut socket, call.take_frames(now_ms()), pings).await?;
+        send(socket, call.take_frames(now_ms()), pings).await?;
         if let Some(share) = call.next_save() {
             sleep(SAVING.mul_f64(share).saturating_sub(start.elapsed())).await;
             call.save_next(now_ms());
@@ -146,15 +165,14 @@ async fn converse(
             call.ask_again(now_ms());
             continue;
         }
-        let Header { kind, bytes } =
-            Header::read(&mut socket, kinfold::limits::FRAME_BYTES_MAX).await?;
+        let Header { kind, bytes } = Header::read(socket, FRAME_BYTES_MAX).await?;
         record.resize(bytes, 0);
         let mut arrived = 0;
         while bytes - arrived > step_left {
             arrived += socket.read_exact(&mut record[arrived..][..step_left]).await?;
             sleep(PING).await;
             call.note_arriving(arrived, now_ms());
-            send(&mut socket, call.take_frames(now_ms()), true).await?;
+            send(socket, call.take_frames(now_ms()), true).await?;
             step_left = step_bytes;
         }
         step_left -= socket.read_exact(&mut record[arrived..]).await?;

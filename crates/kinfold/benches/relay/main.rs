@@ -9,6 +9,7 @@
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!     cargo bench -p kinfold --bench relay -- backup [MAILBOXES [FACTS_IN_EACH]]
+//!     cargo bench -p kinfold --bench relay -- crowd [DEVICES]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -104,6 +105,10 @@ fn main() {
             count_or(cell::MAILBOXES),
             arguments.get(2).map_or(cell::FACTS, number),
         );
+    }
+    if arguments.first().is_some_and(|word| word == "crowd") {
+        let bench = Bench { home: folder.path().into(), cores: Vec::new(), load: Load::new() };
+        return bench.crowd(count_or(cell::crowd::DEVICES));
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));

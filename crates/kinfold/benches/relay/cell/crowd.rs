@@ -1,0 +1,102 @@
+//! The heap that idle links take, on a lone relay and in a cell, and that which a full cache takes.
+
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use kinfold::Contact;
+use kinfold::cells::SETTINGS;
+use kinfold::limits::Limits;
+use kinfold::puppets::{Band, Call, JOURNALS};
+use kinfold_fleet::ports::Ports;
+
+use super::{Cell, PHONES, POLL, found};
+use crate::Bench;
+use crate::load::{hold, in_parallel};
+use crate::process::{Process, Service, relay_contact};
+use crate::size::size;
+
+/// One guardian comes with every ten of these.
+pub const DEVICES: usize = size(900, 20);
+/// The facts of each mailbox, on average.
+const FACTS: usize = 10;
+/// The cache's size, for each mailbox that is read. That overfills it.
+const CACHE_BYTES_EACH: usize = 1500;
+const SETTLE: Duration = Duration::from_millis(300);
+
+impl Bench {
+    pub fn crowd(&self, devices: usize) {
+        // Mailboxes that stay loaded count against `cache_bytes`, and so are left out.
+        let limits = Limits { cached_journals_max: 1, ..Limits::relay() };
+        let (home, address) = (self.home.join("lone"), Ports::claim_for_good().unwrap());
+        let contact = relay_contact(&home, address);
+        let lone = Service { is_relay: true, home, address, limits, memory_bytes_max: u64::MAX };
+        let wards = self.idle_links("a lone relay", Process::start(&lone), &contact, devices);
+
+        let cell = Cell::open(self);
+        let mut relays = [0, 1, 2].map(|index| {
+            let (home, address) = (cell.folders[index].clone(), cell.options(index).listen);
+            Process::start(&Service { home, address, limits: lone.limits.clone(), ..lone })
+        });
+        relays.iter_mut().enumerate().for_each(|(index, relay)| cell.await_sure(index, relay));
+        let [dialled, _second, _third] = relays;
+        self.idle_links("a relay of a cell", dialled, &cell.contact(0), devices);
+
+        let cache_bytes = wards.len() * JOURNALS * CACHE_BYTES_EACH;
+        std::fs::write(lone.home.join(SETTINGS), format!("cache_bytes = {cache_bytes}")).unwrap();
+        let mut relay = Process::start(&Service { limits: Limits::relay(), ..lone });
+        let before = relay.heap_bytes();
+        self.load.make_all(&contact, wards.iter().map(|it| it.rehearse(0, 0)).collect(), 1);
+        await_no_links(&mut relay);
+        let times = (relay.heap_bytes() - before) as f64 / cache_bytes as f64;
+        println!("a full cache takes {times:.2} times `cache_bytes`");
+    }
+
+    /// Returns the guardians' bands.
+    fn idle_links(
+        &self,
+        name: &str,
+        mut relay: Process,
+        contact: &Contact,
+        devices: usize,
+    ) -> Vec<Band> {
+        let mut own = in_parallel(&mut Vec::from_iter(0..devices as u64), |number| {
+            let (mut band, founding) = Band::found(u64::MAX - *number, 1);
+            self.load.make(contact, founding);
+            self.load.make(contact, band.save(|_| 1));
+            band
+        });
+        let mut wards =
+            in_parallel(&mut Vec::from_iter(0..devices.div_ceil(10) as u64), |number| {
+                let (band, calls) = found(*number, FACTS);
+                calls.into_iter().for_each(|call| _ = self.load.make(contact, call));
+                band
+            });
+        let mut each = |calls| self.heap_of_each(&mut relay, contact, calls);
+        let device = each(own.iter_mut().map(|it| it.wake(0, 1)).collect());
+        let guardian = each(wards.iter_mut().map(|it| it.fetch(0)).collect());
+        println!("{name}: {device} bytes for an idle device, {guardian} for an idle guardian");
+        wards
+    }
+
+    /// What the relay frees as each link ends, after its call and a rest.
+    fn heap_of_each(&self, relay: &mut Process, contact: &Contact, calls: Vec<Call>) -> u64 {
+        let count = calls.len() as u64;
+        let holding = stream::iter(calls).map(|call| hold(contact, call)).buffer_unordered(PHONES);
+        let sockets: Vec<_> = self.load.runtime.block_on(holding.collect());
+        std::thread::sleep(SETTLE);
+        let held_bytes = relay.heap_bytes();
+        assert_eq!(relay.read().counters.links, count);
+        drop(sockets);
+        await_no_links(relay);
+        (held_bytes - relay.heap_bytes()) / count
+    }
+}
+
+fn await_no_links(relay: &mut Process) {
+    let start = Instant::now();
+    while relay.read().counters.links > 0 {
+        assert!(start.elapsed() < Duration::from_secs(30), "the links do not end");
+        std::thread::sleep(POLL);
+    }
+    std::thread::sleep(SETTLE);
+}
