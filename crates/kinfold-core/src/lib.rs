@@ -33,6 +33,7 @@ mod relay;
 mod rendezvous;
 mod roster;
 mod rows;
+mod shed;
 mod sign_in;
 #[cfg(test)]
 mod snapshots;

@@ -289,12 +289,12 @@ pub struct Limits {
     pub total_bytes_max: u64,
     /// Journals that a phone holds: 256. A further invitation is refused. Unused by relays.
     pub journals_max: usize,
-    /// Journals kept decoded in memory, about 6 KiB each: 256 on a phone, 8,192 on a relay.
+    /// Journals kept decoded in memory, about 6 KiB each: 256 on a phone, 32,768 on a relay.
     pub cached_journals_max: usize,
-    /// Open links: 512 on a phone, 200,000 on a relay. A further one takes the place of a link
-    /// that has been idle for 5 s, or else is answered `busy`.
+    /// Open links: 512 on a phone, 500,000 on a relay, where each leg of a cell is one. A further one takes
+    /// the place of a link that has been idle for 5 s, or else is answered `busy`.
     pub links_max: usize,
-    /// Journals open on all links together, about 200 bytes each: 8,192 on a phone, 1,000,000 on
+    /// Journals open on all links together, under 1 KB each: 8,192 on a phone, 1,000,000 on
     /// a relay. Past it, `busy`.
     pub channels_max: usize,
     /// Backlog sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. The
@@ -329,7 +329,7 @@ impl Limits {
         Self {
             total_bytes_max: 1 << 40,
             cached_journals_max: 32_768,
-            links_max: 200_000,
+            links_max: 500_000,
             channels_max: 1_000_000,
             link_window_bytes: 4 << 20,
             window_bytes: 256 << 20,

@@ -34,6 +34,18 @@ impl Journal {
         self.save(rows)
     }
 
+    /// About the memory that it points to. Its rows are not counted.
+    pub fn memory_bytes(&self) -> usize {
+        fn room<T>(items: &Vec<T>) -> usize {
+            items.capacity() * size_of::<T>()
+        }
+        let (root, epoch) = (&self.root, &self.epoch);
+        let seats = [&epoch.circle.guardians, &epoch.circle.friends, &epoch.leavers].map(room);
+        let roster_bytes = room(&epoch.devices) + seats.iter().sum::<usize>();
+        let root_bytes = room(&root.recent) + room(&root.covers) + room(&root.annex.members);
+        roster_bytes + root_bytes + room(&self.news) + self.branch_memory_bytes()
+    }
+
     /// About the memory that grows with its logs: each branch, and its position in each cut.
     pub fn branch_memory_bytes(&self) -> usize {
         let lineages = self.branches().filter(|(_, branch)| branch.lineage_from < u64::MAX);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::mailbox::Clearance;
 use super::stake::{Outcome, Stake};
 use super::{CELL_WAIT_MS, Inbox, Mailboxes};
+use crate::shed::Shed;
 use crate::sync::{Aside, Session, UNREACHED_MS};
 use crate::wire::Message;
 use crate::{Counters, JournalId};
@@ -79,6 +80,11 @@ impl Part {
 impl Held {
     pub fn is_empty(&self) -> bool {
         self.parts.is_empty()
+    }
+
+    pub fn shed(&mut self) {
+        self.parts.shed();
+        self.refused.shed();
     }
 
     pub fn has(&self, id: JournalId) -> bool {

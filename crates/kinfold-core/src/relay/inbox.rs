@@ -7,6 +7,7 @@ use std::task::Waker;
 use super::held::Held;
 use super::lock;
 use crate::limits::LINK_SMALL_BYTES_MAX;
+use crate::shed::Shed;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
 use crate::wire::{Awaits, Digest, Message, OpenGaps, Serial};
@@ -250,6 +251,11 @@ impl Inbox {
     pub fn report(&self, idle_since_ms: Option<u64>) -> bool {
         let mut state = lock(&self.0);
         state.idle_since_ms = idle_since_ms;
+        if idle_since_ms.is_some() {
+            state.pushes.shed();
+            state.changed.shed();
+            state.prompts.shed();
+        }
         state.is_evicted
     }
 

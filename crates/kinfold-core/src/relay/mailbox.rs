@@ -202,6 +202,7 @@ impl Mailbox {
 
     pub fn drop_ended_links(&mut self) {
         self.listeners.retain(|listener| !listener.inbox.has_ended());
+        self.listeners.shrink_to_fit();
     }
 
     /// Asks the members that listen what they hold, if they last said that they lack something. They
@@ -699,6 +700,8 @@ impl Mailbox {
         let known = self.listeners.iter().position(|it| Arc::ptr_eq(&it.inbox, caller.inbox));
         if known.is_none() {
             let reader = Reader::new(journal, rows, caller.session.peer)?;
+            // Most mailboxes have one listener, and a vector would make room for four.
+            self.listeners.reserve_exact(1);
             self.listeners.push(Listener {
                 inbox: caller.inbox.clone(),
                 reader,

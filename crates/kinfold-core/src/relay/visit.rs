@@ -15,6 +15,7 @@ use super::line::Ticket;
 use super::push::Presence;
 use super::stake::Tick;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
+use crate::shed::Shed;
 use crate::sync::{BUSY_MS, Batch, Session};
 use crate::wire::Message;
 use crate::{Counters, DialRank, JournalId, Lane, PeerKey, Result, Time};
@@ -222,6 +223,9 @@ impl Visit {
             || (self.keeps_frames() && self.relay.is_disk_hung(now));
         let is_idle = self.session.is_idle()
             && (self.batches.is_empty() && self.put_off.is_empty() && !self.keeps_frames());
+        if is_idle {
+            self.shed();
+        }
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
         let goes_elsewhere =
             self.relay.is_cut_off(now) || (self.relay.is_leaving() && !self.may_take_again());
@@ -262,6 +266,16 @@ impl Visit {
     /// Whether the link must be closed, after the frames that were taken.
     pub fn is_over(&self) -> bool {
         self.is_over
+    }
+
+    /// Frees the room that its work has needed.
+    fn shed(&mut self) {
+        self.session.shed();
+        self.batches.shed();
+        self.questions.shed();
+        self.held.shed();
+        self.put_off.shed();
+        self.backlogs.shed();
     }
 
     /// Whether any frame waits for a commit.

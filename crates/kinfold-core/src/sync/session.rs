@@ -20,6 +20,7 @@ use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
     LINK_SMALL_BYTES_MIN, Limits, RUN_BYTES_FULL,
 };
+use crate::shed::Shed;
 use crate::statement::Statement;
 use crate::wire::{Awaits, Class, Header, Message, short_name};
 use crate::{Counters, JournalId, PeerKey};
@@ -465,6 +466,14 @@ impl Session {
     /// Whether nothing waits to be sent or confirmed.
     pub fn is_idle(&self) -> bool {
         self.is_confirmed() && self.line.is_empty() && !self.has_unsent()
+    }
+
+    /// Frees the room that its transfers have needed.
+    pub fn shed(&mut self) {
+        self.line.shed();
+        self.parked.shed();
+        self.sending.full.shed();
+        self.asides.shed();
     }
 
     /// Whether [`take_frames`](Self::take_frames) has anything to return.

@@ -108,7 +108,7 @@ fn main() {
     }
     if arguments.first().is_some_and(|word| word == "crowd") {
         let bench = Bench { home: folder.path().into(), cores: Vec::new(), load: Load::new() };
-        return bench.crowd(count_or(cell::crowd::DEVICES));
+        return bench.idle_crowd(count_or(cell::crowd::DEVICES));
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));

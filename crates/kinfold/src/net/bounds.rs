@@ -89,7 +89,7 @@ impl Bounds {
     };
 
     pub const RELAY: Self = Self {
-        connections_max: 16_384,
+        connections_max: 100_000,
         frame_bytes_max: FRAME_BYTES_MAX,
         arriving_bytes_max: 64 << 20,
         inbound_bytes_max: 0,

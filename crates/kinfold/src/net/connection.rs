@@ -290,6 +290,8 @@ impl State {
             let has_room = self.queued_bytes <= SMALL_BYTES;
             self.writer.take_if(|_| has_room).into_iter().for_each(Waker::wake);
         }
+        // The queue is empty, and most connections are idle.
+        self.queue.shrink_to_fit();
         if self.closing.is_some() {
             ready!(Pin::new(socket).poll_shutdown(context))?;
             self.socket = None;

@@ -47,7 +47,28 @@ impl Sockets {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::*;
+    use crate::RelayOptions;
+
+    /// 20 million people have 830,000 links, and 12 relays in 6 cells are left when a site is away.
+    #[test]
+    fn a_packaged_relay_holds_its_share_of_the_links_with_a_site_away() {
+        let (share, cells) = (830_000usize.div_ceil(12), 6);
+        let packaging = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging");
+        let unit = std::fs::read_to_string(packaging.join("kinfold-relay.service")).unwrap();
+        let limit = unit.lines().find_map(|it| it.strip_prefix("LimitNOFILE=")?.parse().ok());
+        // A cell's relay has the defaults.
+        let lone = RelayOptions::load(&packaging.join("relay.toml")).unwrap();
+        for options in [lone, RelayOptions::new("home")] {
+            let sockets = Sockets::within(limit.unwrap(), options.phones_max()).unwrap();
+            assert!(sockets.connections >= share * 4 / 3, "{sockets:?}");
+            // Each phone may have a leg to every cell. The average one has its own journal and five wards'.
+            assert!(options.limits.links_max >= share * cells);
+            assert!(options.limits.channels_max >= share * 6 * 2);
+        }
+    }
 
     #[test]
     fn all_sockets_fit_and_an_ample_limit_changes_nothing() {

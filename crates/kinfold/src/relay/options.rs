@@ -46,7 +46,7 @@ pub struct RelayOptions {
     /// The mailboxes' rows in memory: 128 MiB for each core, up to 1 GiB. In a storm that lasts from a
     /// guardian's first question until her receipts.
     pub cache_bytes: usize,
-    /// Connections from phones, each a file descriptor: 16,384. A further one takes the place of an
+    /// Connections from phones, each a file descriptor: 100,000. A further one takes the place of an
     /// idle one, or else hears `busy`.
     pub connections_max: usize,
     /// Connections from one IPv4 address or IPv6 /64, other than loopback: 1,024. A further one is

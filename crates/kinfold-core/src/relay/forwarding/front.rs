@@ -36,7 +36,8 @@ pub struct Front {
     /// Its place among the relay's fronts, unless it was turned away.
     number: Option<u64>,
     inbox: Arc<Inbox>,
-    legs: BTreeMap<Cell, Leg>,
+    /// Boxed, since the tree has room for eleven, and many phones have one.
+    legs: BTreeMap<Cell, Box<Leg>>,
     /// The lost cells whose journals it answers `busy` itself, and since when.
     refused: BTreeMap<Cell, u64>,
     search: Option<Gathering>,
@@ -299,8 +300,8 @@ impl Front {
         // The home says whether it takes tokens, and spares a phone that is online its pushes.
         let home = self.layout.cell_of(&self.dialler.peer.0);
         let is_due = |leg: &Leg| leg.sent_ms + ALIVE_EVERY_MS <= now.monotonic_ms;
-        let greets =
-            self.forwarder.relay.waking.get().is_some() && self.legs.get(&home).is_none_or(is_due);
+        let greets = self.forwarder.relay.waking.get().is_some()
+            && self.legs.get(&home).map(Box::as_ref).is_none_or(is_due);
         if (greets || !for_home.is_empty()) && self.has_leg(home, now) {
             parts.entry(home).or_insert_with(new_frame).append(&mut for_home);
         }
@@ -329,7 +330,7 @@ impl Front {
                 if frame.len() > Header::BYTES {
                     leg.send(frame, (Awaits::No, self.credit_kib), None, now);
                 }
-                self.legs.insert(cell, leg);
+                self.legs.insert(cell, Box::new(leg));
             }
             Err(Unserved::Lost) => _ = self.refused.insert(cell, now.monotonic_ms),
             Err(Unserved::Here) => self.fail(),
@@ -345,7 +346,7 @@ impl Front {
         (awaits, start): (Awaits, u64),
         now: Time,
     ) {
-        let is_active = |(cell, leg): &(&Cell, &Leg)| {
+        let is_active = |(cell, leg): &(&Cell, &Box<Leg>)| {
             parts.contains_key(cell) || leg.down.is_awaited() || leg.down.has_news()
         };
         let active = self.legs.iter().filter(is_active).count().max(1);

@@ -7,6 +7,7 @@ use std::task::Waker;
 
 use crate::limits::LEG_WINDOW_BYTES;
 use crate::relay::lock;
+use crate::shed::Shed;
 
 /// What a frame weighs besides its bytes.
 const FRAME_WEIGHT: u64 = 256;
@@ -75,6 +76,7 @@ impl Pipe {
     pub fn take(&self) -> Option<Vec<u8>> {
         self.change(|_, back| {
             let (frame, before) = (back.frames.pop_front().map(|it| it.0), back.taken);
+            back.frames.shed();
             back.taken += frame.as_deref().map_or(0, weight);
             (frame, back.taken / TAKEN_STEP_BYTES > before / TAKEN_STEP_BYTES)
         })
@@ -100,7 +102,9 @@ impl Pipe {
     /// there is a longer one.
     pub(super) fn pass_on(&self, bytes_max: usize) -> Result<Vec<u8>, bool> {
         let frames = &mut lock(&self.ways)[1 - self.out].frames;
-        frames.pop_front_if(|it| it.0.len() <= bytes_max).map(|it| it.0).ok_or(!frames.is_empty())
+        let frame = frames.pop_front_if(|it| it.0.len() <= bytes_max);
+        frames.shed();
+        frame.map(|it| it.0).ok_or(!frames.is_empty())
     }
 
     /// The weight that has been taken of what this end has sent.

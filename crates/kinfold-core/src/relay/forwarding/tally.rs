@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::shed::Shed;
 use crate::wire::{Awaits, Header};
 
 /// The frames of one leg that are told apart until it confirms them. Further ones are confirmed with the last.
@@ -61,6 +62,7 @@ impl Up {
     pub fn note_confirmed(&mut self, header: Header) -> Option<()> {
         self.confirmed = advance(self.confirmed, header, self.sent)?;
         while self.parts.pop_front_if(|(_, end)| *end <= self.confirmed).is_some() {}
+        self.parts.shed();
         Some(())
     }
 
@@ -126,6 +128,7 @@ impl<Leg: Copy> Unconfirmed<Leg> {
         while let Some((_, leg, end)) = self.stretches.pop_front_if(|it| it.0 <= confirmed) {
             confirm(leg, end);
         }
+        self.stretches.shed();
         // A phone confirms a part of a frame that is slow to arrive.
         if let Some(&(end, leg, leg_end)) = self.stretches.front() {
             confirm(leg, leg_end.saturating_sub(end - confirmed));

@@ -279,8 +279,10 @@ impl Mailbox {
 
     fn weigh(&mut self, cache: &Cache) {
         if let Some(replica) = &mut self.replica {
-            let bytes = replica.rows.memory_bytes()
-                + replica.journal.branch_memory_bytes()
+            let bytes = size_of::<Self>()
+                + size_of::<Replica>()
+                + replica.rows.memory_bytes()
+                + replica.journal.memory_bytes()
                 + replica.offers.memory_bytes();
             cache.charge(std::mem::replace(&mut replica.memory_bytes, bytes), bytes);
         }

@@ -7,6 +7,7 @@ use super::{Arrived, Visit};
 use crate::relay::CELL_WAIT_MS;
 use crate::relay::stake::{Outcome, Stake, Tick};
 use crate::relay::twins::Passed;
+use crate::shed::Shed;
 use crate::wire::Message;
 use crate::{JournalId, Time};
 
@@ -29,6 +30,10 @@ struct Waiting {
 impl Questions {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn shed(&mut self) {
+        self.waiting.shed();
     }
 
     pub fn last_passed(&self, id: JournalId) -> Option<Passed> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Session;
 use crate::JournalId;
+use crate::shed::Shed;
 
 /// Most answers are shorter.
 const BYTES_USUAL: usize = 1000;
@@ -35,6 +36,10 @@ impl Aside {
 impl Asides {
     pub fn has(&self, id: JournalId) -> bool {
         self.counts.contains_key(&id)
+    }
+
+    pub fn shed(&mut self) {
+        self.counts.shed();
     }
 
     fn bytes_like(&mut self, aside: &Aside) -> &mut usize {

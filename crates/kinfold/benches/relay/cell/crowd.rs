@@ -20,17 +20,19 @@ pub const DEVICES: usize = size(900, 20);
 /// The facts of each mailbox, on average.
 const FACTS: usize = 10;
 /// The cache's size, for each mailbox that is read. That overfills it.
-const CACHE_BYTES_EACH: usize = 1500;
+const CACHE_BYTES_EACH: usize = 2500;
 const SETTLE: Duration = Duration::from_millis(300);
+/// By then a commit that nobody waits for has let go of its mailboxes.
+const COMMITTED: Duration = Duration::from_millis(1500);
 
 impl Bench {
-    pub fn crowd(&self, devices: usize) {
+    pub fn idle_crowd(&self, devices: usize) {
         // Mailboxes that stay loaded count against `cache_bytes`, and so are left out.
         let limits = Limits { cached_journals_max: 1, ..Limits::relay() };
         let (home, address) = (self.home.join("lone"), Ports::claim_for_good().unwrap());
         let contact = relay_contact(&home, address);
         let lone = Service { is_relay: true, home, address, limits, memory_bytes_max: u64::MAX };
-        let wards = self.idle_links("a lone relay", Process::start(&lone), &contact, devices);
+        let mut wards = self.idle_links("a lone relay", Process::start(&lone), &contact, devices);
 
         let cell = Cell::open(self);
         let mut relays = [0, 1, 2].map(|index| {
@@ -42,12 +44,16 @@ impl Bench {
         self.idle_links("a relay of a cell", dialled, &cell.contact(0), devices);
 
         let cache_bytes = wards.len() * JOURNALS * CACHE_BYTES_EACH;
-        std::fs::write(lone.home.join(SETTINGS), format!("cache_bytes = {cache_bytes}")).unwrap();
-        let mut relay = Process::start(&Service { limits: Limits::relay(), ..lone });
-        let before = relay.heap_bytes();
-        self.load.make_all(&contact, wards.iter().map(|it| it.rehearse(0, 0)).collect(), 1);
-        await_no_links(&mut relay);
-        let times = (relay.heap_bytes() - before) as f64 / cache_bytes as f64;
+        let [empty, full] = [1, cache_bytes].map(|bytes| {
+            std::fs::write(lone.home.join(SETTINGS), format!("cache_bytes = {bytes}")).unwrap();
+            let (home, limits) = (lone.home.clone(), Limits::relay());
+            let mut relay = Process::start(&Service { home, limits, ..lone });
+            self.load.make_all(&contact, wards.iter_mut().map(|it| it.fetch(0)).collect(), 1);
+            await_no_links(&mut relay);
+            std::thread::sleep(COMMITTED);
+            relay.heap_bytes() as f64
+        });
+        let times = (full - empty) / cache_bytes as f64;
         println!("a full cache takes {times:.2} times `cache_bytes`");
     }
 
@@ -83,7 +89,7 @@ impl Bench {
         let count = calls.len() as u64;
         let holding = stream::iter(calls).map(|call| hold(contact, call)).buffer_unordered(PHONES);
         let sockets: Vec<_> = self.load.runtime.block_on(holding.collect());
-        std::thread::sleep(SETTLE);
+        std::thread::sleep(COMMITTED);
         let held_bytes = relay.heap_bytes();
         assert_eq!(relay.read().counters.links, count);
         drop(sockets);
