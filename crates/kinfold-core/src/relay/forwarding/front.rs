@@ -346,10 +346,10 @@ impl Front {
         (awaits, start): (Awaits, u64),
         now: Time,
     ) {
-        let is_active = |(cell, leg): &(&Cell, &Box<Leg>)| {
+        let is_active = |cell: &Cell, leg: &Leg| {
             parts.contains_key(cell) || leg.down.is_awaited() || leg.down.has_news()
         };
-        let active = self.legs.iter().filter(is_active).count().max(1);
+        let active = self.legs.iter().filter(|(cell, leg)| is_active(cell, leg)).count().max(1);
         let share_kib = usize::from(self.credit_kib).div_ceil(active) as u16;
         for (cell, leg) in &mut self.legs {
             let part = parts.remove(cell);
