@@ -10,7 +10,7 @@
 
 ## The limit
 
-`tools/on_time_limit.py` draws the windows of `cell.toml`, and passes each save through them. A phone needs three round trips from waking to its first answer. The save and a receipt each take one from phone to phone.
+[`on_time_limit.py`](on_time_limit.py) draws the windows of `cell.toml`, and passes each save through them. A phone needs three round trips from waking to its first answer. The save and a receipt each take one from phone to phone.
 Each time that a relay takes or gives something costs one *step*, which stands for all the work of servers and phones.
 
 | A step, ms | Wakes of 20 s: on time | Median over the floor | Wakes of 90 s: on time | Median over the floor |

@@ -6,7 +6,7 @@ The aims were a median wait of 80 minutes if 30% of pushes arrive, and 22 at 70%
 ## The model
 
 In `scenarios/pushes.toml` a guardian has about 21 wards, so it is nearly always needed and both its turns are always spent. A plan can only choose when.
-`tools/push_bound.py` plays the script's saves with no operations and no wasted turn. It estimates these plans, and is no proof that none is better.
+[`push_bound.py`](push_bound.py) plays the script's saves with no operations and no wasted turn. It estimates these plans, and is no proof that none is better.
 
 | Median wait in minutes, mean of 6 draws | 30% | 70% |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Estimates the median wait of an online save that two pushes an hour allow.
 
-Usage: tools/push_bound.py SCRIPT, for a script with a `pushes` line. It keeps the script's saves, guardians
+Usage: journal/push_bound.py SCRIPT, for a script with a `pushes` line. It keeps the script's saves, guardians
 and own wakes, and draws the pushes that arrive. There are no operations, and no turn is wasted: each guardian
 is pushed every 30 minutes, and a device as soon as its saves have their quorum and it has a turn.
 
