@@ -191,6 +191,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Phones that lie, in the simulator](lying-phones.md)
 - [Checking the promises from outside](promise-check.md)
 - [Two false alarms of the promise check](promise-check-false-alarms.md)
+- [One checker of the real programs](changed-checks/one-checker.md)
 - [An independent review of the core](review.md)
 - [Three sites on one machine](three-sites-on-one-machine.md)
 - [A service, or three separate relays](service-or-three-relays.md)

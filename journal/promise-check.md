@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+`tools/promise_check` has since been [folded into `tools/record_check`](changed-checks/one-checker.md). The commands below run at eadd0294.
+
 The hostile simulator and `tools/check_history.py` were the only judges of the promises. The first
 was written beside the code and never starts the program. The second sees only what the fleet's
 actor reports. So this check was written from the manual, and sees only what a user sees.

@@ -7,6 +7,8 @@ It exits with 0 if all held, 1 on violations, and 2 if its set-up failed. --doct
 
 A seed fixes the draws and the profile, not the timing. `--with a,b` and `--without a,b` override the profile.
 `--with cell` makes the relays the three twins of a cell.
+Scripted scenes are played only when asked for: `--upgrade-from OLD`, and `--with` `phases` (copies of each phase come back),
+`consent` (yeses across a rival commit), `turns` (one wake each), `regret` (a cancelled deletion) or `slow` (slow relays and a crowd).
 Days need `unshare --time` (and `cc` for the wall clock); full disks need `unshare -m`. Without them those
 faults are left out, and the summary says so. The folder of a failed run keeps its record and logs.
 
@@ -21,7 +23,7 @@ replicas agree, and never go back; that each prior state has one commit; that tr
 A "stall with no relay" fails the run, which then lets a week pass and goes on. If that week ends it, it is the known wait for
 the home (docs/known-issues.md). Otherwise there is also a "stall that outlasts a week".
 
-It does not check power loss, scale, liars, privacy, objections, the bindings or upgrades. A run with `--allow` is not a pass.
+It does not check power loss, scale, liars, privacy, objections or the bindings. A run with `--allow` is not a pass.
 """
 
 from __future__ import annotations
@@ -43,9 +45,11 @@ from pathlib import Path
 from .checker import Checker
 from .common import (
     FEATURES,
+    SCENES,
     Stop,
 )
 from .doctor import doctor
+from .story import play
 from .world import World
 
 
@@ -54,9 +58,10 @@ def main() -> int:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--kinfold")
+    parser.add_argument("--upgrade-from", help="begin on the program of this earlier release")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--with", dest="add", default="", help=" ".join(FEATURES))
+    parser.add_argument("--with", dest="add", default="", help=" ".join([*FEATURES, *SCENES]))
     parser.add_argument("--without", default="")
     parser.add_argument("--check")
     parser.add_argument("--doctor", action="store_true")
@@ -98,7 +103,9 @@ def main() -> int:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         world = World(args, folder, "RECORD_CHECK_MOUNTS" in os.environ)
         try:
-            world.run(args.seconds)
+            if args.upgrade_from and "days" in world.missing:
+                raise OSError("the compaction's wait needs `unshare --time` and `cc`")
+            play(world, args.seconds)
         except Stop:
             world.file.flush()
             if args.hold:
@@ -110,7 +117,7 @@ def main() -> int:
         except Exception:  # noqa: BLE001
             world.note("harness", what=traceback.format_exc())
         finally:
-            for node in world.phones + world.relays:
+            for node in world.phones + world.extras + world.relays:
                 node.stop()
             for log in (folder / "logs").iterdir():
                 for line in log.read_text(errors="replace").splitlines():

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import Any
 
+from . import scene_checks
 from .common import (
     PHONE_MIB_MAX,
     RELAY_MIB_MAX,
@@ -189,7 +190,7 @@ class Checker:
                 v[0],
             )
             return None
-        if not first.fact and first.n == v[3]:
+        if not first.fact and v[3] in (first.n, None):
             first.fact, w = v[0], first
         else:
             asked = any(
@@ -504,7 +505,8 @@ class Checker:
                     "P24 wrong bytes", f"{c['n']} at {c['t']} read {c['key']} {c['out']['version']}"
                 )
         for c in (c for c in self.calls["export"] if c["rc"] == 0):
-            files = [[k, *v] for k, v in c["out"]["files"].items()] + c["out"]["aside"]
+            files = [[c["prefix"] + k, *v] for k, v in c["out"]["files"].items()]
+            files += c["out"]["aside"]
             self.counts["exported"] += len(files)
             for name, size, sum_ in files:
                 if sum_ != digest(value_of(c["I"], c["ctx"], name, size)):
@@ -515,7 +517,8 @@ class Checker:
             view = [
                 v
                 for v in self.views
-                if (v["n"], v["ctx"], v["scope"], v["prefix"]) == (c["n"], c["ctx"], "settled", "")
+                if (v["n"], v["ctx"], v["scope"], v["prefix"])
+                == (c["n"], c["ctx"], "settled", c["prefix"])
                 and v["t"] < c["t"]
             ][-1]
             if sorted([k, v[1]] for k, vs in view["out"].items() for v in vs) != sorted(
@@ -637,7 +640,7 @@ class Checker:
                 self.bad("P94 sync", f"{c['n']} at {c['t']} exited with {c['rc']} and {c['out']}")
             if (
                 "listen" in self.has
-                and c["a"][2] == "8s"
+                and "8s" in c["a"]
                 and c["out"]
                 and any(x[0] == "out_of_time" for x in c["out"]["causes"])
                 and not {"tight"} & self.has
@@ -978,6 +981,8 @@ class Checker:
             self.check_conduct,
         ):
             check()
+        for rule, text in scene_checks.violations(self.of, self.calls):
+            self.bad(rule, text)
         self.counts.update(
             compacted=len(self.dropped),
             calls=len(self.of["call"]),

@@ -47,7 +47,15 @@ FEATURES = {
     "forget": 0,
     "cancel": 0.5,
     "cell": 0,
+    "archive": 0.3,
 }
+# Each is played only when asked for. story.py names their scripts.
+SCENES = ("phases", "consent", "turns", "regret", "slow")
+PHASES = ("draft", "invited", "recovering", "catching_up", "active", "seat_lost", "removed")
+PUT_BACKS = ("old_data", "old_home")
+# An archive's batches interleave in these. Some names are the start of others, and one is very long.
+FOLDERS = ("a", "ab", "ab/c", "photos/2026", "photos/2027", "é ü", "/".join(["deep" * 50] * 4))
+ARCHIVE_BATCH_KEYS, ARCHIVE_BATCHES_MAX = 300, 12
 CONTEXTS = ["", "", "", "c"]
 QUOTA = 2 << 20
 # A calm lets a week pass after this many rounds, if a guardian change waits for one who cannot answer.

@@ -6,9 +6,10 @@ import copy
 from collections.abc import Callable
 
 from .checker import Checker
-from .common import (
-    Entry,
-)
+from .common import PHONE_MIB_MAX, Entry
+from .scene_checks import claims
+
+Lies = list[tuple[str, Callable[[list[Entry]], object]]]
 
 
 def doctor(events: list[Entry]) -> list[str]:
@@ -37,7 +38,7 @@ def doctor(events: list[Entry]) -> list[str]:
         for c in calls(es, "put", lambda c: "--wait" not in c["a"])[:50]:
             c.update(rc=rc, out=None, err='{"error":{"kind"')
 
-    lies: list[tuple[str, Callable[[list[Entry]], object]]] = [
+    lies: Lies = [
         ("P4 recovery", lambda es: last(es, "history")["out"].clear()),
         ("P4 recovery", lambda es: last(es, "settled")["out"].clear()),
         ("P1 lost", lambda es: late(es, "settled")["out"].clear()),
@@ -77,7 +78,9 @@ def doctor(events: list[Entry]) -> list[str]:
         ("P83 exit code", lambda es: calls(es, "get")[0].update(rc=8, out=None)),
         (
             "P11 acknowledged early",
-            lambda es: calls(es, "put")[0]["out"].update(state="acknowledged"),
+            lambda es: calls(es, "put", lambda c: c["I"] == "A")[0]["out"].update(
+                state="acknowledged"
+            ),
         ),
         ("P38 partial recovery", lambda es: [c.pop("who", 0) for c in calls(es, "approve")]),
         (
@@ -86,9 +89,139 @@ def doctor(events: list[Entry]) -> list[str]:
         ),
         ("P45 memory", lambda es: next(e for e in es if e["e"] == "memory").update(mib=999)),
     ]
+
+    def again(es: list[Entry], c: Entry) -> Entry:
+        """Adds a copy of a call, as if it had been made again at the end, and gives its answer."""
+        t = es[-1]["t"] + 1
+        es.append(copy.deepcopy(c) | {"t0": t, "t": t})
+        return es[-1]
+
+    def owns(es: list[Entry], phase: str) -> list[Entry]:
+        return calls(es, "status", lambda c: (own := c["out"]["own"]) and own["phase"] == phase)
+
+    def pose(es: list[Entry], was: str, phase: str) -> None:
+        again(es, owns(es, was)[-1])["out"]["own"].update(phase=phase)
+
+    def archive(es: list[Entry]) -> Entry:
+        """The largest listing that a recovered phone gave of its archive."""
+        heirs = {e["n"] for e in es if e["e"] == "recovered"}
+        lists = calls(es, "list", lambda c: c["n"] in heirs and c["ctx"] == "b")
+        return max(lists, key=lambda c: len(c["out"]))
+
+    def drop_archived_key(es: list[Entry]) -> None:
+        listed = archive(es)["out"]
+        for key in [key for key in listed if "/" in key][::100]:
+            del listed[key]
+
+    def of(es: list[Entry], kind: str) -> list[Entry]:
+        return [e for e in es if e["e"] == kind]
+
+    def expected(es: list[Entry], what: str) -> Entry:
+        return next(e for e in of(es, "expected") if what in e["what"])
+
+    def catch_up_early(es: list[Entry]) -> None:
+        record = Checker(es)
+        claim = next(x for x in claims(record.of, record.calls) if x.before["facts"] < x.owed)
+        claim.after["facts"] = claim.owed - 1
+
+    def carry_yeses_over(es: list[Entry]) -> None:
+        for c in calls(es, "requests"):
+            for q in c["out"].get("requests", []):
+                q["approvals"] += 2
+
+    def acknowledge_in_the_crowd(es: list[Entry]) -> None:
+        calls(es, "status", lambda c: c.get("crowd"))[-1]["out"]["own"]["facts"] += 1
+
+    def swell_in_the_crowd(es: list[Entry]) -> None:
+        next(e for e in of(es, "memory") if e["n"] == "crowd0").update(mib=PHONE_MIB_MAX + 1)
+
+    def show_deleted(es: list[Entry]) -> None:
+        name = owns(es, "deleted")[0]["n"]
+        again(es, calls(es, "list", lambda c: c["n"] == name and c["out"])[0])
+
+    def copy_a_save(es: list[Entry]) -> None:
+        view = again(es, late(es, "settled"))
+        version = next(v for versions in view["out"].values() for v in versions)
+        version[0], version[3] = "c" * 12, "nobody"
+
+    def cut_off(es: list[Entry]) -> None:
+        c = calls(es, "sync", lambda c: c["out"]["got"])[-1]
+        cut = {"e": "fault", "kind": "cut", "all": True, "mode": "hole", "n": c["n"]}
+        es.append(cut | {"t": c["t0"] - 0.1, "day": c["day"]})
+
+    lies += [("P117 caught up", cut_off)] * ("listen" not in events[0]["has"])
+    lies += [
+        ("P67 saved again", copy_a_save),
+        ("P28 two recoveries won", lambda es: es.append(of(es, "recovered")[-1])),
+        (
+            "P20 chain went back",
+            lambda es: again(es, calls(es, "chain", lambda c: c["out"])[-1])["out"].pop(),
+        ),
+        ("P20 draft again", lambda es: pose(es, "active", "draft")),
+        (
+            "P80 deleted early",
+            lambda es: owns(es, "active")[0]["out"]["own"].update(phase="deleted"),
+        ),
+    ]
+    if of(events, "moved"):
+        lies += [
+            (
+                "R19 move",
+                lambda es: [e["after"].update(own=None, held=[]) for e in of(es, "moved")],
+            ),
+            ("R19 move", lambda es: next(e for e in es if e.get("forbidden")).update(rc=5)),
+        ]
+    by_feature: dict[str, Lies] = {
+        "phases": [
+            ("P20 active after removal", lambda es: pose(es, "removed", "active")),
+            (
+                "P20 view went back",
+                lambda es: again(
+                    es,
+                    calls(es, "list", lambda c: c["I"] == "traveller" and c["scope"] == "history")[
+                        -1
+                    ],
+                )["out"].clear(),
+            ),
+            ("refusal", lambda es: expected(es, "names the winner").update(got=False)),
+            ("not tried", lambda es: es.remove(of(es, "put_back")[-1])),
+        ],
+        "archive": [
+            ("P4 recovery", drop_archived_key),
+            ("listing", lambda es: (c := archive(es)).update(out=dict(reversed(c["out"].items())))),
+            ("listing", lambda es: archive(es).update(prefix="ab/")),
+            (
+                "P104 export",
+                lambda es: calls(es, "export", lambda c: c["prefix"] and c["out"]["files"])[-1][
+                    "out"
+                ]["files"].popitem(),
+            ),
+        ],
+        "consent": [
+            ("yeses", carry_yeses_over),
+            ("consent", lambda es: expected(es, "the deal is open").update(got=False)),
+        ],
+        "turns": [("one wake each", lambda es: expected(es, "pending facts").update(got=1))],
+        "regret": [("P80 deleted value shows", show_deleted)],
+        "upgrade": [
+            ("upgrade", lambda es: expected(es, " shows")["got"][-1].clear()),
+            ("upgrade", lambda es: expected(es, "what is restored")["got"].popitem()),
+        ],
+        "slow": [
+            ("P117 caught up in a rush", catch_up_early),
+            ("P11 acknowledged by too few", acknowledge_in_the_crowd),
+            ("P45 memory", swell_in_the_crowd),
+        ],
+    }
+    lies += [lie for feature in events[0]["has"] for lie in by_feature.get(feature, [])]
     missed = []
     for rule, lie in lies:
-        lie(lied := copy.deepcopy(events))
+        try:
+            lie(lied := copy.deepcopy(events))
+        except (LookupError, StopIteration):
+            print("MISSED", rule, "(the record has no call to change: run for longer)", flush=True)
+            missed.append(rule)
+            continue
         caught = rule in {text.split(":")[0] for text in Checker(lied).run()} - base
         print("caught" if caught else "MISSED", rule, flush=True)
         missed += [rule] * (not caught)

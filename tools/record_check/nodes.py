@@ -14,7 +14,10 @@ import signal
 import socket
 import subprocess
 import threading
+import time
+import urllib.request
 from collections import defaultdict
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -28,10 +31,21 @@ if TYPE_CHECKING:
     from .world import World
 
 
+MEASURE_EVERY_S = 0.1
+FIRST_TO_NAME_WRITERS = [0, 6, 0]
+
+
+def peak_mib(pid: int) -> int:
+    """Of a child that has not been waited for, or 0 if it has ended."""
+    peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(peak[1]) >> 10 if peak else 0
+
+
 class Wire:
     """One phone's path to one relay. Modes: open, refuse, hole, slow, or a number of bytes until it breaks."""
 
     mode: str | int
+    delay_s = 0.0
     ends: builtins.set[asyncio.StreamWriter]
 
     def __init__(self, loop: asyncio.AbstractEventLoop, port: int) -> None:
@@ -67,6 +81,31 @@ class Wire:
             self.ends.discard(end)
             end.transport.abort()
 
+    async def receive(self, reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
+        """Gives each piece, in order, once its delay is over."""
+        while data := await reader.read(1 << 16):
+            if self.delay_s:
+                break
+            yield data
+        else:
+            return
+        line: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
+
+        async def fill(data: bytes) -> None:
+            try:
+                while data:
+                    line.put_nowait((time.monotonic() + self.delay_s, data))
+                    data = await reader.read(1 << 16)
+            except OSError:
+                pass
+            line.put_nowait((0, b""))
+
+        filling = asyncio.create_task(fill(data))
+        while (piece := await line.get())[1]:
+            await asyncio.sleep(piece[0] - time.monotonic())
+            yield piece[1]
+        await filling
+
     async def pump(
         self,
         reader: asyncio.StreamReader,
@@ -76,7 +115,7 @@ class Wire:
     ) -> None:
         spoiled = False
         try:
-            while data := await reader.read(1 << 16):
+            async for data in self.receive(reader):
                 mode = self.mode
                 if mode == "hole":
                     spoiled = True
@@ -99,6 +138,13 @@ class Wire:
             pass
         for end in ends:
             end.close()
+
+
+class OldAnswer(dict[str, Any]):
+    """An earlier release lacks some fields."""
+
+    def __missing__(self, _: str) -> None:
+        return None
 
 
 class Node:
@@ -145,14 +191,14 @@ class Node:
         self.process.stdout.readline()
 
     def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
-        process, self.process = self.process, None
+        with self.lock:
+            process, self.process = self.process, None
         if process is None:
             return
         if process.poll() is not None:
             self.w.note("died", n=self.name, rc=process.returncode)
         else:
-            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
-            self.w.note("memory", n=self.name, mib=int(peak[1]) >> 10 if peak else 0)
+            self.w.note("memory", n=self.name, mib=peak_mib(process.pid))
             process.send_signal(signal.SIGKILL if self.paused else how)
             try:
                 process.wait(40)
@@ -226,18 +272,27 @@ class Relay(Node):
         super().__init__(w, name)
         self.config = self.home / "relay.toml"
         self.home.mkdir()
-        self.key = ""
+        self.key, self.metrics_port = "", self.reserve_port()
 
     def settings(self) -> str:
         return (
-            f'listen = "127.0.0.1:{self.port}"\ndisk_threads_max = 8\ncache_bytes = 8388608\n'
+            f'listen = "127.0.0.1:{self.port}"\ncache_bytes = 8388608\n'
+            + "disk_threads_max = 8\n" * (not self.w.is_old)
+            + f'metrics = "127.0.0.1:{self.metrics_port}"\n' * ("slow" in self.w.has)
             + self.w.relay_limits
         )
 
+    def metrics(self) -> dict[str, int]:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.metrics_port}/metrics", timeout=30) as answer:
+            found = re.findall(r"^kinfold_(\w+) (\d+)", answer.read().decode(), re.MULTILINE)
+        return {name: int(value) for name, value in found}
+
     @staticmethod
     def set_up(w: World) -> list[Relay]:
-        """Two or three separate relays, or the twins of a cell."""
-        relays = [Relay(w, f"relay{i}") for i in range(3 if w.has & {"three", "cell"} else 2)]
+        """Separate relays, or the twins of a cell."""
+        count = 5 if "slow" in w.has else 3 if w.has & {"three", "cell"} else 2
+        relays = [Relay(w, f"relay{i}") for i in range(count)]
         if "cell" in w.has:
             Relay.join(w, relays)
         for relay in relays:
@@ -334,6 +389,7 @@ class Phone(Node):
         kill_s: float | None = None,
         limit: str = "3s",
         locked: bool = True,
+        is_measured: bool = False,
         **notes: Any,
     ) -> Entry:
         """Runs the program once, and records it. `rc` is None if this script killed it."""
@@ -361,11 +417,14 @@ class Phone(Node):
                 env=env,
             )
             try:
-                out, err = child.communicate(data, timeout=kill_s or 75)
+                end_s = time.monotonic() + (kill_s or 75)
+                if is_measured:
+                    self.measure(child, end_s)
+                out, err = child.communicate(data, timeout=max(end_s - time.monotonic(), 0.001))
                 entry.update(rc=child.returncode, err=err.decode(errors="replace").strip()[-600:])
                 lines = out.splitlines()
                 entry["out"] = (
-                    json.loads(lines[-1])
+                    json.loads(lines[-1], object_hook=OldAnswer if self.w.is_old else None)
                     if lines and (not child.returncode or words[0] == "sync")
                     else None
                 )
@@ -387,6 +446,15 @@ class Phone(Node):
                 self.w.learn(entry["out"])
             return dict(entry, whole=whole)
 
+    def measure(self, child: subprocess.Popen[bytes], end_s: float) -> None:
+        """Records its peak as last seen. `wait4` would count this program's in it."""
+        peak = 0
+        while child.poll() is None and time.monotonic() < end_s:
+            peak = max(peak, peak_mib(child.pid))
+            time.sleep(MEASURE_EVERY_S)
+        if peak:
+            self.w.note("memory", n=self.name, mib=peak)
+
     def summarize(self, words: tuple[str, ...], out: Entry) -> Any:
         def name(key: str) -> str:
             return self.w.by_key[key].name if key in self.w.by_key else key[:8]
@@ -396,8 +464,8 @@ class Phone(Node):
                 v["fact"][:12],
                 v["bytes"],
                 v["state"][0],
-                name(v["device"]),
-                int(v["may_be_outdated"]),
+                None if self.w.version < FIRST_TO_NAME_WRITERS else name(v["device"]),
+                int(bool(v["may_be_outdated"])),
             ]
 
         def journal(j: Entry | None) -> Entry | None:
@@ -421,7 +489,10 @@ class Phone(Node):
             return None
 
         if words[0] == "list":
-            return {e["key"]: [version(v) for v in e["versions"]] for e in out["keys"]}
+            listed: dict[str, list[Any]] = {}
+            for e in out["keys"]:
+                listed.setdefault(e["key"], []).extend(map(version, e["versions"]))
+            return listed
         if words[0] == "get":
             return {
                 "version": version(out["version"]),
@@ -449,7 +520,7 @@ class Phone(Node):
                 "got": out["traffic"]["received_bytes"],
                 "causes": [
                     [s["cause"], bool(s["peer"]), [self.w.by_journal.get(j) for j in s["journals"]]]
-                    for s in out["shortfalls"]
+                    for s in out["shortfalls"] or ()
                 ],
             }
         if words[0] == "health":

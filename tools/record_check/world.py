@@ -8,6 +8,7 @@ import ctypes
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -16,15 +17,20 @@ import threading
 import time
 import traceback
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from .common import (
+    ARCHIVE_BATCH_KEYS,
+    ARCHIVE_BATCHES_MAX,
     CONTEXTS,
     FEATURES,
+    FOLDERS,
     QUOTA,
+    SCENES,
     STALLS_MAX,
     WEEK_ROUNDS,
     Entry,
@@ -50,6 +56,7 @@ class World:
     events: list[Entry]
     shim: Path | None
     phones: list[Phone]
+    extras: list[Phone]  # The phones of scenes.
     relays: list[Relay]
     owners: list[Owner]
     by_key: dict[str, Phone]
@@ -58,7 +65,7 @@ class World:
     count: Counter[str]
 
     def __init__(self, args: argparse.Namespace, folder: Path, can_mount: bool) -> None:
-        self.binary, self.folder, self.can_mount, self.r = (
+        self.new_binary, self.folder, self.can_mount, self.r = (
             os.path.abspath(args.kinfold),
             folder,
             can_mount,
@@ -92,12 +99,16 @@ class World:
                 ["unshare", "--time", "--boottime", "1", "true"], capture_output=True, check=False
             ).returncode
         ):
-            self.missing |= {"days", "clocks", "deletion"}
+            self.missing |= {"days", "clocks", "deletion", "regret"}
         self.has |= (
             {"days", "compact", "large", "metered", "serve"} - set(args.without.split(","))
             if "ages" in self.has
             else set()
         )
+        if args.upgrade_from:
+            self.has.add("upgrade")
+        if self.has & {"upgrade", *SCENES}:  # They need room, and phones that meet through relays.
+            self.has -= {"quota", "tight", "listen"}
         self.has -= self.missing
         limits = [f"journal_bytes_max = {QUOTA}"] * ("quota" in self.has)
         limits += ["transfers_max = 2", "window_bytes = 262144", "cached_journals_max = 2"] * (
@@ -107,14 +118,27 @@ class World:
         limits += ["links_max = 9", "channels_max = 16", "link_window_bytes = 131072"] * (
             "tight" in self.has
         )
+        # A crowd that fits one machine is too small to shut a gate of the usual size.
+        limits += ["transfers_max = 2"] * ("slow" in self.has and "narrow" not in self.has)
         limits += ["total_bytes_max = 8000000"] * ("forget" in self.has)
         self.relay_limits = "\n[limits]\n" + "\n".join(limits) + "\n"
         self.loop = asyncio.new_event_loop()
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
         self.phones, self.relays, self.owners, self.by_key, self.by_journal = [], [], [], {}, {}
-        self.rounds = 0
+        self.rounds, self.extras = 0, []
         self.undo, self.count, self.loading, self.pool = [], Counter(), False, ThreadPoolExecutor(8)
         self.note("profile", seed=args.seed, has=sorted(self.has), missing=sorted(self.missing))
+        self.install(os.path.abspath(args.upgrade_from or args.kinfold))
+
+    def install(self, binary: str) -> None:
+        """Whatever starts from now on runs this program."""
+        self.binary, self.is_old = binary, binary != self.new_binary
+        said = subprocess.check_output([binary, "--version"], text=True)
+        self.version = [int(number) for number in re.findall(r"\d+", said)[:3]]
+        self.note("program", version=self.version, is_old=self.is_old)
+
+    def expect(self, rule: str, what: str, got: object, wanted: object = True) -> None:
+        self.note("expected", rule=rule, what=what, got=got, wanted=wanted)
 
     def now(self) -> float:
         return round(time.monotonic() - self.start_s, 4)
@@ -186,7 +210,7 @@ class World:
                 p.lock.release()
 
     def turn(self, p: Phone, r: random.Random) -> None:
-        x = r.random()
+        x = r.random() * (0.92 if self.is_old else 1)
         if not p.owner or x < 0.3:
             if r.random() < 0.15:
                 p.call("status")
@@ -200,6 +224,8 @@ class World:
                     r.choice(["5ms", "30ms", "200ms", "200ms", "500ms"]),
                     kill_s=kill_s,
                 )
+        elif x < 0.33 and "archive" in self.has:
+            self.use_archive(p, r)
         elif x < 0.66:
             self.write(p, r)
         elif x < 0.8:
@@ -354,7 +380,6 @@ class World:
                 t.join()
 
     def batch(self, p: Phone, r: random.Random) -> None:
-        folder = Path(tempfile.mkdtemp(dir=self.folder / "scratch"))
         keys = [f"f{i:03}" for i in r.sample(range(250), r.choice([10, 70, 200]))]
         sizes: Entry = {
             key: self.size(p.owner, "b", key, r) if r.random() < 0.05 else None for key in keys
@@ -364,19 +389,30 @@ class World:
                 if sizes[key] is None:
                     sizes[key] = next(s for s in range(1 << 20) if s not in p.owner.sizes["b", key])
                     p.owner.sizes["b", key].add(sizes[key])
-        for key, size in sizes.items():
-            (folder / key).write_bytes(value_of(p.owner.name, "b", key, size))
-        p.call(
-            "import",
-            str(folder),
-            "-c",
-            "b",
-            ctx="b",
-            sizes=sizes,
-            kill_s=r.uniform(0.005, 0.05) if "kill" in self.has and r.random() < 0.2 else None,
-        )
-        shutil.rmtree(folder)
+        kill_s = r.uniform(0.005, 0.05) if "kill" in self.has and r.random() < 0.2 else None
+        self.import_files(p, sizes, kill_s)
         self.view(p, "b", r.choice(["latest", "settled"]))
+
+    def import_files(self, p: Phone, sizes: dict[str, int], kill_s: float | None = None) -> None:
+        with tempfile.TemporaryDirectory(dir=self.folder / "scratch") as folder:
+            for key, size in sizes.items():
+                (path := Path(folder, key)).parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(value_of(p.owner.name, "b", key, size))
+            p.call("import", folder, "-c", "b", ctx="b", sizes=sizes, kill_s=kill_s)
+
+    def use_archive(self, p: Phone, r: random.Random) -> None:
+        """Thousands of distinct keys in folders, mostly small or empty.
+
+        One in 128 has about 32 KiB, where the store changes its way.
+        """
+        if r.random() < 0.4 and p.owner.batches < ARCHIVE_BATCHES_MAX:
+            p.owner.batches += 1
+            keys = (f"{r.choice(FOLDERS)}/{r.getrandbits(48):x}" for _ in range(ARCHIVE_BATCH_KEYS))
+            self.import_files(
+                p, {key: r.randrange(256) + 32_640 * (r.random() < 1 / 128) for key in keys}
+            )
+        else:
+            self.view(p, "b", "settled", r.choice(FOLDERS) + r.choice(["", "/"]))
 
     # ---- Faults. At no time may more guardians of one identity have failed than its threshold allows.
 
@@ -586,21 +622,42 @@ class World:
     def move(self, p: Phone) -> None:
         p.stop()
         p.squeeze(None)
-        old, new, parcel = p.home, p.new_home(), self.folder / "scratch" / "parcel"
+        old, new = p.home, p.new_home()
         self.note("fault", kind="move", n=p.name)
+        before = p.call("status")["out"]
         p.home = new
         p.init()
-        request = p.call("move", "request")["whole"]
-        if not self.move_step(
-            p, old, "out", request["request"], "--code", request["code"], "--parcel", str(parcel)
-        ):
+        if not (receipt := self.copy_over(p, old, new)):
             return
-        self.move_step(p, new, "in", str(parcel))
-        receipt = self.move_step(p, new, "receipt")["whole"]["receipt"]
+        if "cancel" in self.has and self.r.random() < 1 / 3:  # The receipt is then of no use.
+            self.try_to_save(p, old)
+            self.move_step(p, old, "cancel")
+            p.call("move", "finish", receipt, forbidden=True)
+            if self.r.random() < 0.5:
+                self.move_step(p, new, "cancel")
+            receipt = self.copy_over(p, old, new)
         key = self.move_step(p, old, "finish", receipt)["whole"]["key"]
+        self.try_to_save(p, old)
+        left = p.call("status")["out"]
         self.move_step(p, new, "unlock", key)
+        self.note("moved", n=p.name, before=before, left=left, after=p.call("status")["out"])
         shutil.rmtree(old)
         p.backups.clear()
+
+    def copy_over(self, p: Phone, old: Path, new: Path) -> str:
+        """Takes a parcel to the new home. Gives the receipt, or "" if there is nothing to move."""
+        p.home, parcel = new, str(self.folder / "scratch" / "parcel")
+        asked = p.call("move", "request")["whole"]
+        words = ["out", asked["request"], "--code", asked["code"], "--parcel", parcel]
+        if not self.move_step(p, old, *words):
+            return ""
+        self.move_step(p, new, "in", parcel)
+        return str(self.move_step(p, new, "receipt")["whole"]["receipt"])
+
+    @staticmethod
+    def try_to_save(p: Phone, home: Path) -> None:
+        p.home = home
+        p.call("put", "amid/move", data=b"never", ctx="", key="amid/move", size=5, forbidden=True)
 
     def move_step(self, p: Phone, home: Path, *words: str) -> Any:
         """Runs one step in `home`, maybe after a try that is killed. Gives None if there is nothing to move."""
@@ -639,7 +696,8 @@ class World:
 
     def pass_days(self, days: int, has_relays: bool = True) -> None:
         with_serve = []
-        for node in [*self.alive(), *self.relays]:
+        nodes = [*self.alive(), *self.extras, *self.relays]
+        for node in nodes:
             node.lock.acquire()
             if node.process and isinstance(node, Phone):
                 with_serve.append(node)
@@ -650,7 +708,7 @@ class World:
             relay.start()
         for p in with_serve:
             p.serve(p.metered)
-        for node in [*self.alive(), *self.relays]:
+        for node in nodes:
             node.lock.release()
 
     # ---- What owners and guardians do by hand.
@@ -1211,16 +1269,19 @@ class World:
                 d.call("health", calm=mark)
 
     def export(self, p: Phone) -> None:
-        for context in ("", "c", "b"):
+        parts = [("", ""), ("c", ""), ("b", "")]
+        if "archive" in self.has:
+            parts.append(("b", prefix := self.r.choice(FOLDERS) + "/"))
+            self.view(p, "b", "settled", prefix)
+        for context, prefix in parts:
             folder = tempfile.mkdtemp(dir=self.folder / "scratch")
-            p.call(
-                "export", folder, "-c", context, "--settled", ctx=context, limit="30s", must=True
-            )
+            words = ["export", folder, "-c", context, "--settled", f"--prefix={prefix}"]
+            p.call(*words, ctx=context, prefix=prefix, limit="30s", must=True)
             shutil.rmtree(folder)
 
-    def storm(self, seconds: float, tail: bool = False) -> None:
-        self.come_back(0.3)
-        self.loading, end = True, self.now() + seconds
+    @contextmanager
+    def loaded(self) -> Iterator[None]:
+        self.loading = True
         threads = [
             threading.Thread(target=self.load, args=[random.Random(self.r.random())])
             for _ in range(4)
@@ -1228,6 +1289,16 @@ class World:
         for t in threads:
             t.start()
         try:
+            yield
+        finally:
+            self.loading = False
+            for t in threads:
+                t.join()
+
+    def storm(self, seconds: float, tail: bool = False) -> None:
+        self.come_back(0.3)
+        end = self.now() + seconds
+        with self.loaded():
             while self.now() < end:
                 due = [u for u in self.undo if u[0] < self.now()]
                 self.undo = [u for u in self.undo if u not in due]
@@ -1245,15 +1316,8 @@ class World:
                 else:
                     self.act(tail)
                 time.sleep(0.01)
-        finally:
-            self.loading = False
-            for t in threads:
-                t.join()
 
     def found(self) -> None:
-        self.relays = Relay.set_up(self)
-        for relay in self.relays:
-            relay.start()
         self.owners = [Owner(name) for name in "ABC"]
         pool, firsts = (
             [self.new_phone() for _ in range(6)],
@@ -1268,7 +1332,19 @@ class World:
                 first.call("admit", self.admit(first, g, "guardian")["acceptance"])
             first.call("found")
             o.identity = first.call("status")["whole"]["own"]["identity"]
-        self.calm()
+
+    def settle_as_of_old(self) -> None:
+        """The founding reaches everyone. A calm would ask more than earlier releases promise."""
+        for _ in range(4):
+            self.round()
+        for o in self.owners:
+            o.sets = [(o.guardians, o.threshold)]
+
+    def wipe_relays(self) -> None:
+        for relay in self.relays:
+            relay.stop()
+            relay.harm("wipe", self.r)
+            relay.start()
 
     def disaster(self) -> None:
         """For each identity: no device, empty relays, and first one guardian too few, then just enough."""
@@ -1286,10 +1362,7 @@ class World:
                 self.note("skipped", I=o.name)
                 continue
             few = self.r.sample(sound, o.threshold)
-            for relay in self.relays:
-                relay.stop()
-                relay.harm("wipe", self.r)
-                relay.start()
+            self.wipe_relays()
             self.note("disaster", I=o.name, guardians=[g.name for g in few])
             for g in few:
                 g.off = False
@@ -1328,6 +1401,8 @@ class World:
                 self.round()
                 self.say_yes(o, 1)
         for days in (0, 29, 2):
+            if days == 2:
+                self.note("may_end", I=o.name)
             self.pass_days(days)
             for _ in range(8):
                 self.round()
@@ -1338,17 +1413,3 @@ class World:
                 due=days == 2,
                 phases=[p.own().get("phase"), *[g.held(o).get("phase") for g in few]],
             )
-
-    def run(self, seconds: float) -> None:
-        self.found()
-        end = self.now() + seconds
-        while self.now() < end:
-            self.storm(self.r.uniform(4, 16))
-            self.calm()
-            if "purge" in self.has and self.r.random() < 0.4:
-                self.purge()
-                self.calm()
-            if "days" in self.has and self.r.random() < 0.6:
-                self.pass_days(self.r.choice([8, 22, 31, 61]))
-        self.storm(self.r.uniform(1, 4), tail=True)
-        self.disaster()

@@ -1,1 +1,0 @@
-"""Checks Kinfold's promises from outside, on real processes under faults."""
