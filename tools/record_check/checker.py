@@ -9,6 +9,7 @@ from typing import Any
 
 from . import scene_checks
 from .common import (
+    FIRST_WITH_STRICT_SYNC,
     PHONE_MIB_MAX,
     RELAY_MIB_MAX,
     Entry,
@@ -635,8 +636,13 @@ class Checker:
                 f for f in self.faults[c["n"]] if f["kind"] in ("cut", "mend") and f["t"] < c["t"]
             ][-1:]
 
+        strict = [e["t"] for e in self.of["program"] if e["version"] >= FIRST_WITH_STRICT_SYNC]
         for c in self.calls["sync"]:
-            if c["out"] and (c["rc"] == 0) != c["out"]["caught_up"]:
+            if (
+                c["t"] > min(strict, default=0)
+                and c["out"]
+                and (c["rc"] == 0) != c["out"]["caught_up"]
+            ):
                 self.bad("P94 sync", f"{c['n']} at {c['t']} exited with {c['rc']} and {c['out']}")
             if (
                 "listen" in self.has

@@ -62,6 +62,10 @@ QUOTA = 2 << 20
 WEEK_ROUNDS = 6
 # How many times one calm with no relay goes on after it has stalled.
 STALLS_MAX = 3
+# Before it, a version did not name its device, and a put could not name what it replaces.
+FIRST_TO_NAME_WRITES = [0, 6, 0]
+# Before it, `sync` could exit with 0 and say that it had not caught up.
+FIRST_WITH_STRICT_SYNC = [0, 6, 0]
 PHONE_MIB_MAX, RELAY_MIB_MAX = 96, 256
 
 

@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from .common import (
+    FIRST_TO_NAME_WRITES,
     Entry,
     Stop,
     digest,
@@ -32,7 +33,6 @@ if TYPE_CHECKING:
 
 
 MEASURE_EVERY_S = 0.1
-FIRST_TO_NAME_WRITERS = [0, 6, 0]
 
 
 def peak_mib(pid: int) -> int:
@@ -464,7 +464,7 @@ class Phone(Node):
                 v["fact"][:12],
                 v["bytes"],
                 v["state"][0],
-                None if self.w.version < FIRST_TO_NAME_WRITERS else name(v["device"]),
+                None if self.w.version < FIRST_TO_NAME_WRITES else name(v["device"]),
                 int(bool(v["may_be_outdated"])),
             ]
 

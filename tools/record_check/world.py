@@ -28,6 +28,7 @@ from .common import (
     ARCHIVE_BATCHES_MAX,
     CONTEXTS,
     FEATURES,
+    FIRST_TO_NAME_WRITES,
     FOLDERS,
     QUOTA,
     SCENES,
@@ -321,7 +322,8 @@ class World:
         if looks:
             self.view(p, context, "history", key, before=tag)
         deletes = r.random() < 0.15
-        if r.random() < 0.2 and (seen := self.view(p, context, "latest", key)["out"]) is not None:
+        names = r.random() < 0.2 and self.version >= FIRST_TO_NAME_WRITES
+        if names and (seen := self.view(p, context, "latest", key)["out"]) is not None:
             now = [v[0] for v in seen.get(key, [])]
             named = r.choice([now, now, now, now[1:], now + ["0" * 12]])
             if named or not deletes:
