@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Callable
+from itertools import pairwise
 
 from .checker import Checker
 from .common import PHONE_MIB_MAX, Entry
@@ -38,6 +39,14 @@ def doctor(events: list[Entry]) -> list[str]:
         for c in calls(es, "put", lambda c: "--wait" not in c["a"])[:50]:
             c.update(rc=rc, out=None, err='{"error":{"kind"')
 
+    def reorder(es: list[Entry]) -> None:
+        """On a device that was not its owner's only one in that calm."""
+        views = calls(
+            es, "list", lambda c: "calm" in c and (c["ctx"], c["scope"]) == ("", "history")
+        )
+        views = [b for a, b in pairwise(views) if (a["I"], a["calm"]) == (b["I"], b["calm"])]
+        max(views[-1]["out"].values(), key=len).reverse()
+
     lies: Lies = [
         ("P4 recovery", lambda es: last(es, "history")["out"].clear()),
         ("P4 recovery", lambda es: last(es, "settled")["out"].clear()),
@@ -48,10 +57,7 @@ def doctor(events: list[Entry]) -> list[str]:
                 v.__setitem__(2, "p") for vs in late(es, "history")["out"].values() for v in vs
             ],
         ),
-        (
-            "P2 replicas differ",
-            lambda es: max(late(es, "history")["out"].values(), key=len).reverse(),
-        ),
+        ("P2 replicas differ", reorder),
         (
             "P2 phantom",
             lambda es: late(es, "settled")["out"].update(zzz=[["f" * 12, 1, "a", "a1", 0]]),

@@ -72,14 +72,15 @@ def listings(_: Index, calls: Index) -> Found:
 
 
 def consent(_: Index, calls: Index) -> Found:
-    """A yes counts only for the code that was typed."""
+    """A yes counts only for the code that was typed. A release or an end may need none (R17, R18)."""
     yeses = defaultdict(list)
     for c in calls["approve"]:
         yeses[c["a"][1]].append(c)
     for c in answered(calls["requests"]):
         for q in c["out"].get("requests", []):
             said = {yes["n"] for yes in yeses[q["code"]] if yes["t0"] < c["t"]}
-            if q["approvals"] > len(said):
+            needs_yeses = q["subject"] != "end" and "release" not in q["subject"]
+            if needs_yeses and q["approvals"] > len(said):
                 yield "yeses", f"{where(c)} counts {q['approvals']} of {len(said)}"
 
 

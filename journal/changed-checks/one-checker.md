@@ -1,0 +1,41 @@
+# Changed checks: one checker of the real programs
+
+`tools/promise_check` and `tools/record_check` each had their own phones, relays, wires, load and checks, and CI ran neither.
+The record check had more faults and stricter checks, so it stays. The promise check is at eadd0294.
+
+## What moved
+
+| From the promise check | Now | Planted lies |
+| --- | --- | --- |
+| `--upgrade-from`, and `upgrade.py` with its open work and three half moves | `--upgrade-from OLD` does both, at one update | A phone shows less after the update. A value is not restored. |
+| `--slow`: five slow relays, a crowd of 24 and three rushes | `--with slow` | A wake catches up early. Too few hold an acknowledged fact. A phone of the crowd swells. |
+| Archives | `archive`, in 3 seeds of 10. Each key is now followed, where the old check counted batches. | A key is not restored. Keys are out of order, or outside the prefix. An export lacks one. |
+| Copies of each phase | `--with phases` | A history or chain goes back. A phone is a draft again, or active after its removal. A phase is not tried. |
+| A rival recovery with too few yeses | Each recovery of a scene | Its refusal does not name the winner. |
+| Yeses across a rival commit | `--with consent`. The count of yeses is checked in every run. | Yeses are carried over. The deal ends early. |
+| One wake of each phone acknowledges a save | `--with turns` | A save stays pending. |
+| A deletion that is cancelled, and copies from before an end | `--with regret` | An identity goes early. A value shows after the end. |
+| Cancelled moves, and what a move keeps | Every move | A seat is lost. A forbidden call is not refused. |
+
+The checks of the record check apply to the scenes' calls too. A scene's own expectations are recorded as what it got and what it wanted.
+So the five lies about those (the update's two, the refusal, the early deal and the pending save) show only that a difference fails the run.
+
+## What is weaker, or gone
+
+- Scenes other than `slow` are played in a calm, and only when asked for. The promise check played `phases` and `regret` beside a storm whose relays failed, and `turns` on the phones that had been through it.
+- A rush has load, but no guardian changes and no killed phones. The storms before it have both.
+- A wire no longer looks up which process has called it. A phone that dials another phone's wire gets round its own cut, as it always could in the record check.
+- Each guardian in turn had to restore wiped devices alone. `purge` leaves one holder, drawn at random.
+- No fault cuts all but two guardians off for 3 s, or silences a relay for every phone at once. Each acknowledgement is checked against who was online, and relays are paused.
+- A run with `narrow` need not show a `busy`. One with `slow` must.
+- Before the update, an earlier release meets no harm to a disk, as before. It now meets no recovery and no killed relay either.
+
+## Three alarms that came from the port
+
+| Alarm | Cause | Change |
+| --- | --- | --- |
+| A release counted yeses that nobody had typed, in 2 of 8 runs. | Guardians approve a release or an end by themselves (R17, R18). The promise check's compactions never got that far in a storm. | The count leaves out those two subjects. |
+| A put after a move gave 5, and not 4. | The port sent an empty value, which `put` holds back after a failed `get`. | It sends five bytes, as the promise check did. |
+| 0.5.0 has no `put --new`, and its `sync` can exit with 0 and say that it has not caught up. | The record check had never run it. | It is not asked for the first, or held to the second. Every later program is. |
+
+The old lie "replicas differ" was missed when its owner had one device in that calm. It now picks an owner with two.
