@@ -30,12 +30,19 @@ So the five lies about those (the update's two, the refusal, the early deal and 
 - A run with `narrow` need not show a `busy`. One with `slow` must.
 - Before the update, an earlier release meets no harm to a disk, as before. It now meets no recovery and no killed relay either.
 
-## Three alarms that came from the port
+## False alarms
 
 | Alarm | Cause | Change |
 | --- | --- | --- |
 | A release counted yeses that nobody had typed, in 2 of 8 runs. | Guardians approve a release or an end by themselves (R17, R18). The promise check's compactions never got that far in a storm. | The count leaves out those two subjects. |
-| A put after a move gave 5, and not 4. | The port sent an empty value, which `put` holds back after a failed `get`. | It sends five bytes, as the promise check did. |
+| A put after a move gave 5, and not 4. | `put` refuses a pipe if a `get` failed since the pipe was made. Days pass for the program but not for the kernel, so each pipe seemed days old. That had also been refusing up to 521 of a run's ordinary puts, unnoticed. I first blamed the value being empty, which was wrong. | Values come from a file, so this check no longer tries pipes. |
+| A refused import's error had no JSON. | The record kept its last 600 characters, and an archive's path is longer. | It keeps 4,000. |
+| `full` came too soon, three times in seed 11. | The check did not know that the quota's last 1/32 takes no value of over 64 KiB (docs/limits.md). All three reached into it. | Such a value must fit in the rest. The check of smaller ones is unchanged. |
 | 0.5.0 has no `put --new`, and its `sync` can exit with 0 and say that it has not caught up. | The record check had never run it. | It is not asked for the first, or held to the second. Every later program is. |
 
 The old lie "replicas differ" was missed when its owner had one device in that calm. It now picks an owner with two.
+
+## In CI
+
+The stage `record` plays one storm of seed 2 on a cell, then the recoveries. On a development build and a busy machine it passed 9 times in a row, in 30 to 43 s.
+A seed fixes the draws and not the timing, so a rare failure is a find: its record is kept in `$TMPDIR`.

@@ -44,6 +44,11 @@ def saved_nothing(c: Entry) -> bool:
     return c["rc"] in range(2, 8) and not ("--wait" in c["a"] and c["rc"] in (4, 5))
 
 
+def room_for(size: int, quota: int) -> int:
+    """The quota's last 1/32 takes no value of over 64 KiB (docs/limits.md)."""
+    return quota - quota // 32 if size > 64 << 10 else quota
+
+
 def may_save(c: Entry) -> bool:
     return c["a"][0] in ("put", "delete", "import") or (c["a"][0] == "orphans" and "key" in c)
 
@@ -562,7 +567,8 @@ class Checker:
                 "quota" not in self.has
                 or (
                     (m := re.search(r"(\d+) of (?:its )?(\d+)", c["err"]))
-                    and int(m[1]) + (c["size"] or 0) * 1.01 + 4096 < int(m[2])
+                    and int(m[1]) + (c["size"] or 0) * 1.01 + 4096
+                    < room_for(c["size"] or 0, int(m[2]))
                 )
             ):
                 self.bad(

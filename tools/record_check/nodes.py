@@ -13,6 +13,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import threading
 import time
 import urllib.request
@@ -409,19 +410,32 @@ class Phone(Node):
                 served=bool(self.process),
                 **notes,
             )
-            child = subprocess.Popen(
-                [*command, "--home", str(self.home), "--json", "-q", "--timeout", limit, *words],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
-                env=env,
-            )
+            # Not a pipe: its times do not pass with the days, so an old failed `get` would stop a `put`.
+            with tempfile.TemporaryFile(dir=self.w.folder) as given:
+                given.write(data)
+                given.seek(0)
+                child = subprocess.Popen(
+                    [
+                        *command,
+                        "--home",
+                        str(self.home),
+                        "--json",
+                        "-q",
+                        "--timeout",
+                        limit,
+                        *words,
+                    ],
+                    stdin=given,
+                    stdout=subprocess.PIPE,
+                    stderr=subprocess.PIPE,
+                    env=env,
+                )
             try:
                 end_s = time.monotonic() + (kill_s or 75)
                 if is_measured:
                     self.measure(child, end_s)
-                out, err = child.communicate(data, timeout=max(end_s - time.monotonic(), 0.001))
-                entry.update(rc=child.returncode, err=err.decode(errors="replace").strip()[-600:])
+                out, err = child.communicate(timeout=max(end_s - time.monotonic(), 0.001))
+                entry.update(rc=child.returncode, err=err.decode(errors="replace").strip()[-4000:])
                 lines = out.splitlines()
                 entry["out"] = (
                     json.loads(lines[-1], object_hook=OldAnswer if self.w.is_old else None)
@@ -431,7 +445,7 @@ class Phone(Node):
             except subprocess.TimeoutExpired:
                 child.kill()
                 child.wait()
-                for pipe in filter(None, (child.stdin, child.stdout, child.stderr)):
+                for pipe in filter(None, (child.stdout, child.stderr)):
                     try:
                         pipe.close()
                     except OSError:
