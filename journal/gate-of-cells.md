@@ -144,3 +144,17 @@ It probed a quiet link every 15 s, so it took up to 16 s to leave a frozen site.
 | --- | --- |
 | Probe every 3 s | Five times the probes of every idle phone. |
 | **Probe 3 s after the last news, and double the wait up to 15 s** | Chosen. It costs three probes for each burst of news. A guardian that has had no news for 15 s leaves as late as before. |
+
+## Fresh seeds after the deletion
+
+`kinfold fleet hostile --cells --kind KIND --seeds SEED`, at eef7eb83, with 300 to 400 seeds from 31000000 of each of the 16 kinds. Eight failed. A later commit may draw another story from the same seed.
+
+| Seed | Kinds | What the checker said |
+| --- | --- | --- |
+| 31000040 | `moves` | A relay has shown a run that only its own site had synced (rule 3). |
+| 31000114 | `edits`, `repairs`, `snapshots`, `batches` | The same |
+| 31000253 | `liars` | An answer lacks a receipt that two sites had synced before the question (rule 4). |
+| 31000234 | `people`, `consent` | An answer lacks a run that all three sites had synced. |
+| 31000055, 31000186 | `buckets` | A relay has 531,069 or 413,182 bytes, and its limit is 344,064. |
+| 31000284 | `pushes` | The hosts never stop sending. |
+| 31000069 | `batches` | A successor lacks the orphan of a value that is not firm. |

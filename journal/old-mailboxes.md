@@ -90,3 +90,4 @@ The host took CPU from the first pair of runs and from 0.9.0's second. efaeb0f0 
 
 On one cell, `relay -- guardians 1000` gave 19.6, 13.9 and 15.0 ms, and 33.4, 20.2 and 21.5 with the files evicted.
 It has no partner: on 0.9.0's service that benchmark and `saves` ended in a panic in all three runs. `saves` on the cell was cut off by the run's own limit of 50 s.
+Neither panic came again without limits on the time, so those limits may have caused them. [The repeat](what-a-cell-costs.md#after-the-first-tuning) has both partners.

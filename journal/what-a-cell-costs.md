@@ -19,3 +19,15 @@ Both targets are missed. Nothing had been tuned or profiled at that commit.
 The guardians were served sooner: 800 of them, eight at a time, took 4.6 to 4.9 s against 9.3 to 9.9 s. The slowest took 63 to 70 ms against 198 to 235 ms.
 
 [A later entry](old-mailboxes.md) has the first profile of a cell, and what was changed after it.
+
+## After the first tuning
+
+The same commands, with release builds in turns on 32 quiet cores. [old-mailboxes.md](old-mailboxes.md) has the changes.
+
+| | 0.9.0 (eadd0294) | Twins (eef7eb83) | Ratio of the medians | Target |
+| --- | --- | --- | --- | --- |
+| A returning guardian | 27.7, 28.3, 28.4 | 16.2, 15.7, 13.7 | 0.56 | 0.5 |
+| The same with the files evicted | 33.4, 40.7, 36.2 | 22.8, 22.0, 19.7 | 0.61 | |
+| A save, at 1,389 a second | 1.13, 1.10, 1.01 | 1.01, 0.98, 0.96 | 0.90 | Under 1 |
+
+0.9.0's guardian took 24.9 in the first measurement and 28.3 here, so about a third of the better ratio comes from that side.
