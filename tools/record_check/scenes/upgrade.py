@@ -8,6 +8,7 @@ that must finish. Three guardians must then restore every value.
 from __future__ import annotations
 
 import time
+from collections.abc import Callable
 from enum import Enum, auto
 from typing import Any
 
@@ -76,7 +77,7 @@ class Upgrader(Person):
     def live(self) -> None:
         """Several epochs, of which one starts a compaction with the guardians' yeses."""
         self.found()
-        changes = (
+        changes: tuple[Callable[[], object], ...] = (
             lambda: self.operate("rotate"),
             self.swap_device,
             lambda: self.seat(self.spare(), leaver=self.pool[4]),
