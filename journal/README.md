@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code of its day.
 [bugs/](bugs/) has the cause of each bug, and [changed-checks/](changed-checks/) says why each changed test is as strict as before.
 [corner-cases/](corner-cases/README.md) has the exceptions and tests of each rule of the protocol.
-Each `.patch` is a design that lost its trial, and an entry names it.
+Each `.patch` is a design that lost its trial, and each script made a measurement. An entry names each of them.
 Numbers such as P26, K4 and L8 are from working lists of promises, known bugs and suspicions, which are not in this repository. The known bugs were numbered afresh for 0.9.0.
 
 ## Saving and reading
@@ -24,6 +24,13 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Retiring the logs below a base](retiring-logs.md)
 - [Facts are stored and signed in runs](runs.md)
 - [An index that shows no names](sealed-index.md)
+- [A batch is one run](batches.md)
+- [A write lists what it cannot descend from](lists-of-hashes.md), and [the checks that this changed](changed-checks/lists-of-hashes.md)
+- [Testing riders and batches](testing-riders-and-batches.md)
+- [Testing `changes`, `resume` and batches](testing-changes-and-batches.md)
+- [A batch stays whole under another device's save, and in a successor](batches-that-stay-whole.md)
+- [Asking what has changed](changes-since-a-token.md)
+- [An export syncs once for a batch](export-in-batches.md)
 
 ## Agreement, seats and keys
 
@@ -49,6 +56,13 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Threshold signatures: BLS against FROST](threshold-signatures.md)
 - [One liar does not stop a journal](two-closings.md)
 - [A vote must not outlive its proposal](vote-grounds.md)
+- [A successor copies only firm writes](firm-writes.md)
+- [A look-up says "as of", and nothing waits for the home](as-of.md)
+- [A wait counts only attested time, and lost waits need a second yes](attested-waits.md)
+- [Attacks on words, heads and attested waits](attacks-on-look-ups-and-waits.md)
+- [A last place for a removal](a-last-place-for-a-removal.md)
+- [A joiner looks through its keys in steps](a-joiner-looks-in-steps.md)
+- [A kept orphan is a copy, and what else a successor's orphans needed](kept-orphans-are-copies.md)
 
 ## Space and deletion
 
@@ -60,6 +74,10 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Room that a thief cannot use](room-for-recovery.md)
 - [Space comes back by itself](space-comes-back.md)
 - [Waits count only time that has surely passed](steady-time.md)
+- [A quota for each writer of a seat](a-quota-for-each-writer.md)
+- [A reserve for proven facts, and why it is not built](a-reserve-for-proven-facts.md)
+- [Room for notes in a journal full of photos](room-for-notes.md)
+- [A write goes in one compaction with all that its list hides](one-wait-for-a-list.md)
 
 ## Disks, vaults and moves
 
@@ -74,6 +92,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [The store: SQLite, with a log that stays between opens](store-engine.md)
 - [A phone's store: a log in front of a copy-on-write tree](store-tree.md)
 - [Keeping the store and the vault in step](vault-binding.md)
+- [Each vault format converts to the next](vault-formats.md)
 - [Binding the vault to its folder](vault-folder.md)
 - [The vault's sync, and telling it from a copy](vault-sync.md)
 
@@ -97,13 +116,15 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [What a wake came to](wake-outcome.md)
 - [Full guardians, leaving devices and the margin](what-status-shows.md)
 - [Wire 3: credit, two priorities and one gate](wire-3.md)
+- [A phone remembers what each mailbox has had](heads-with-a-stamp.md)
+- [Honest answers where no rule can cure](honest-answers.md), and [the checks that this changed](changed-checks/honest-answers.md)
 
 ## Relays
 
 - [Idle and silent connections](connections.md)
 - [Dialling each relay, or gateways](dialling-or-gateways.md)
 - [Gathering: fewer packets while the relays are behind](gathering.md)
-- [Importing separate relays into PostgreSQL](import.md), and [relays or PostgreSQL into cells](import-into-cells.md)
+- [Importing separate relays into PostgreSQL](import.md), and [relays or PostgreSQL into cells](import-into-cells.md), for which it [claims them](claiming-old-relays.md)
 - [Large values in a bucket](large-values-in-a-bucket.md)
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Objects that outlive their disk](objects-in-cells.md)
@@ -125,7 +146,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Playing and auditing cells](auditing-cells.md)
 - [What a cell of twins costs](what-a-cell-costs.md), and [deleting the service on PostgreSQL](deleting-postgresql.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
-- [What twins exchange besides goods](the-slip.md)
+- [What twins exchange besides goods](the-slip.md), and [how they forget an idle mailbox](idle-mailboxes-in-cells.md)
 - [Moving partitions, and putting them back](moving-partitions.md)
 - [A mailbox is a cache](mailbox-cache.md)
 - [What a mailbox keeps](mailbox-disk.md)
@@ -139,7 +160,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
 - [A relay's threads](relay-threads.md)
 - [A returning guardian in the relay's own process](a-returning-guardian.md)
-- [A relay whose mailboxes are old](old-mailboxes.md)
+- [A relay whose mailboxes are old](old-mailboxes.md), and [why its profile is flat](a-flat-profile.md)
 - [What an idle link costs, and how many a relay takes](idle-links.md)
 - [Devices share no challenge, but their proofs share a signature](one-challenge-a-day.md)
 - [Reaching 60 mailboxes over two connections](routing.md)
@@ -163,11 +184,13 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Why saves were late](on-time.md)
 - [Runs on many machines, and what broke](scale-runs.md)
 - [The service at scale](service-at-scale.md)
-- [A storm on one cell](storm-on-a-cell.md)
+- [A storm on one cell](storm-on-a-cell.md), and [the door that keeps a burst from collapsing it](overload-of-a-cell.md)
 - [What a save must cost](wake-roofline.md)
 - [A short path for facts and receipts](short-path.md)
 - [What a phone costs outside its core](outside-the-core.md)
 - [What got worse in 0.8.0, and why](what-got-worse.md)
+- [Cells at scale](cells-at-scale.md)
+- [Where a recovery's time goes after ten years](recovery-in-year-ten.md)
 
 ## The code's shape
 
@@ -175,6 +198,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Roles and the network](roles-and-the-network.md)
 - [Who may change the record](owners-of-the-record.md)
 - [A table for each row, and one folder for earlier releases](earlier-releases.md)
+- [A channel's named states](channel-states.md)
 - [Splitting `Node`](splitting-node.md)
 - [One test cluster](test-cluster.md)
 
@@ -193,12 +217,16 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Two false alarms of the promise check](promise-check-false-alarms.md)
 - [One checker of the real programs](changed-checks/one-checker.md)
 - [An independent review of the core](review.md)
+- [Following the manual](following-the-manual.md)
 - [Three sites on one machine](three-sites-on-one-machine.md)
 - [A service, or three separate relays](service-or-three-relays.md)
 - [What an operator sees](metrics.md)
 - [Rolling upgrades, and the operator's files](rolling-upgrades.md)
 - [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
 - [The checks of 0.8.0's final code](checks-of-0.8.0.md)
+- [The promises of 0.10.0, and their checks](checks-of-0.10.0.md)
+- [The release checks of 0.10.0](release-of-0.10.0.md)
+- [The switches that are off by default](switches.md)
 - [What the simulator missed](what-the-simulator-missed.md)
 
 ## The fixes of 0.9.0
@@ -211,25 +239,13 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Who may delete an object](who-may-delete-an-object.md)
 - [A wait needs proof](a-wait-needs-proof.md)
 - [Accounting for a successor's values by hash](accounting-by-hash.md)
-- [A successor copies only firm writes](firm-writes.md)
 - [Closings after a removal](closings-after-a-removal.md)
 - [A save does not descend from doubted facts](doubted-facts.md)
 - [Guardians vouch for the mailboxes that a look-up trusts](guardians-vouch.md)
-- [A look-up says "as of", and nothing waits for the home](as-of.md)
-- [A phone remembers what each mailbox has had](heads-with-a-stamp.md)
-- [A wait counts only attested time, and lost waits need a second yes](attested-waits.md)
-- [Attacks on words, heads and attested waits](attacks-on-look-ups-and-waits.md)
-- [Honest answers where no rule can cure](honest-answers.md), and [the checks that this changed](changed-checks/honest-answers.md)
 - [Room for each device](room-for-each-device.md)
-- [A quota for each writer of a seat](a-quota-for-each-writer.md)
-- [A last place for a removal](a-last-place-for-a-removal.md)
-- [A reserve for proven facts, and why it is not built](a-reserve-for-proven-facts.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
-- [A batch is one run](batches.md)
-- [Testing riders and batches](testing-riders-and-batches.md)
-- [Testing `changes`, `resume` and batches](testing-changes-and-batches.md)
-- [A write lists what it cannot descend from](lists-of-hashes.md), and [the checks that this changed](changed-checks/lists-of-hashes.md)
 - [Who becomes a cell's primary](who-becomes-primary.md)
 - [Model checks of kept approvals and waits](approvals-and-waits-checked.md)
 - [How each weakened promise ended](weakened-promises.md)
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
+- [The figures of 0.10.0](figures-of-0.10.0.md)

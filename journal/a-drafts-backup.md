@@ -48,6 +48,9 @@ Also, a large value names the note before it as a parent, for 64 bytes: with all
 So a restore checks only each fact, and saves all large values first.
 Positions may still take a few more bytes than they did. A higher `journal_bytes_max` then helps.
 
+A restore that failed halfway had to abandon its draft, and so lost the acceptances of an empty one. It now adds up its facts as it reads the pages, to the byte, and refuses before it saves any.
+An estimate would not do: too high, it refuses a brimful backup, and too low, it loses the draft. A draft that has lost its folder also lists its lost saves, so it can still be abandoned, and the next try fits.
+
 ## The key
 
 It has 32 bits of checksum, so a typo is told from a wrong key, and a key is found inside a pasted note. Trying each single change also names the group with the typo.

@@ -13,7 +13,7 @@ A phone's history shows a breach only if a disk is then lost at the right moment
 | Keep each state of each mailbox, as the audit of PostgreSQL does | Rejected: a depot saves a mailbox only at a sync, and one copy for each state is too much for a day of photos. |
 | Offer each piece of goods that a phone has sent or got to a copy of each disk's synced rows | Chosen. A state is then its digest and the few goods that it lacks. |
 
-An answer's digest may be of a state between two syncs, which no disk ever has. That was so for 37 of 20,614 answers in 200 seeds. Those are checked against the relay's next synced state.
+An answer's digest may be of a state between two syncs, which no disk ever has. That was so for 37 of 20,614 answers in 200 seeds. Those are checked against the next synced state of [the relay that wrote them](changed-checks/audit-of-forwarded-answers.md).
 
 Three wrong guesses each gave false alarms:
 

@@ -34,8 +34,19 @@ Likewise a backup's lifted ban, number 2, lifted a new ban with the number 1. So
 The relays' peak stayed within 15% of what filling them had taken. Two further restores have no figures, since the benchmark's phones then took `Elsewhere` for an error. Any new layout causes that, and they now dial again.
 
 A restore is bound by the relays. Each of the three spends 0.6 ms on a mailbox with no facts, and 20 ms on each further MB. The command's own CPU is 3% of theirs.
-It keeps only about two cores of the cell busy, and was not profiled. Each twin's bulk lane is one thread, and each batch waits for two rounds, so there is room on larger machines.
+It keeps only about two cores of the cell busy. Each twin's bulk lane is one thread, and each batch waits for two rounds, so there is room on larger machines.
 At this rate, a cell's 3 million mailboxes of this size take an hour, and a cell that holds terabytes takes days.
+
+`perf` shows no hot spot in a restore: 36% is in the kernel and 14% in libc, and the largest function outside the kernel, BLAKE3's, has 5%.
+More batches at once help a little. These are three runs each, in turns, of `backup 6000 100` (199 MB) under a load of about 70:
+
+| Batches at once, and gathered | MB/s | The command's peak MiB | A save's p99, ms |
+| --- | --- | --- | --- |
+| **6, and 12 MiB** | 17 to 23 | 40 | 45 to 63 |
+| 24, and 12 MiB | 22 to 25 | 68 | 55 to 64 |
+| 48, and 48 MiB | 25 to 30 | 157 | 61 to 76 |
+
+The relays' CPU was 20 to 24 s in all. So small a gain on so busy a machine did not justify the memory and the slower saves. A twin's one bulk lane is the next thing to try.
 
 ## What a tester found
 
@@ -44,7 +55,7 @@ At this rate, a cell's 3 million mailboxes of this size take an hour, and a cell
 | A backup while an import is awaited | It gave up after 30 s, and blamed a mailbox. | A relay refuses at once, and says why. |
 | `FILE.partial` is a second name of a whole backup, as a kill amid renaming by links leaves it | That backup was overwritten. | The file must have only that name. |
 | A push record crosses between two cells while both are read (found by reading, and played only on stand-ins for the cells) | It was missed. | Two passes under one layout. The first keeps only records that lie in a former cell, so the file hardly grows. Waiting until no record is astray would need every former cell to be up. |
-| The service is lost, and a new one imports the same old relay | A wake caught up without an acknowledged save. | None: `second-import-hides-later-save`. A note in the old folder would show it, but an import only reads, and a copy of the folder would lack the note. |
+| The service is lost, and a new one imports the same old relay | A wake caught up without an acknowledged save. | The import now [claims](claiming-old-relays.md) the old relay. |
 
 These held on the real programs: a backup and a restore amid a move that was killed at Copying or Handed over, a ban at each stage of a move, a restored ban through a wipe, and two backups restored in either order.
 

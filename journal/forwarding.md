@@ -37,6 +37,16 @@ A prototype of that gave these figures, in ms of all servers' CPU, on four busy 
 
 A visit gives up on a phone that confirms nothing for 30 s. On a slow path its frames may only be behind another leg's, so the front tells it that the phone is alive.
 
+## Which relay of a cell gets a leg
+
+| Rule | Outcome |
+| --- | --- |
+| The one in the front's site | A relay that is being refilled first pulls each mailbox that a phone asks for, which takes from its refill and from its twins. |
+| Any sure one before that | A relay that restarts while a site is away stays unsure until that site is back. The third then had all of the cell's phones, three times its share, though its rounds were doubted just the same. After a start of all three, the first to be sure would likewise get every new leg, and legs do not move. |
+| **One of a sure pair before that** | Chosen. A relay is passed over only while two others share its phones, and can answer without it. |
+
+These were argued and tested in the in-memory cluster, and not timed.
+
 ## Checks
 
 `no_order_of_frames_has_a_front_confirm_too_much_or_stall` runs real sessions around a front in 2,000 random orders. It is a walk, and no exhaustive model. The in-memory cluster audits every frame of a front against the cells' disks.

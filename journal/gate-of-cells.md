@@ -11,7 +11,7 @@ The tests are in `kinfold-cli/tests/service/`. Each runs under the load of 84 ph
 | --- | --- | --- |
 | A site dies, freezes or is cut off | `each_site_dies_in_turn`, `a_site_freezes_and_wakes`, `a_site_that_is_cut_off_never_says_caught_up` | No test has a time limit. The benchmark `pauses` [measures that](auditing-cells.md#figures). |
 | A twin is slow | `a_twin_is_slow` | The same |
-| A link between twins fails one way | `twins_whose_link_fails_one_way_go_on_through_the_third` | |
+| A link between twins fails one way | `twins_whose_link_fails_one_way_go_on_through_the_third` | A save or a vote [can take two minutes](#a-failed-link-costs-a-minute-each-way). |
 | A site is away, and another relay restarts | `with_a_site_away_and_another_restarted_saves_go_on_and_wakes_need_guardians` | |
 | All three restart, or a disk is put back | `all_three_restart`, `an_old_disk_and_a_twin_that_was_away_never_say_caught_up` | |
 | A site returns after two weeks | `a_site_that_returns_catches_up_and_brings_no_banned_journal_back`, and the case `site-returns-after-weeks` | Only the case has the weeks and a deleted identity, and it has no load. |
@@ -27,6 +27,36 @@ An unknown kind of message between twins ends their link. The cell goes on while
 
 The last two tests were tried on a program that takes a twin's runs unchecked, and says that it holds unknown goods. The upgrade's test failed, but the other passed, since its reader still got the true value.
 It now looks for the spoilt bytes on each disk, and fails on that program.
+
+## A failed link costs a minute each way
+
+The test of a failed link mostly takes 5 s, and sometimes minutes. Those runs wait for tours, as the design allows: "News may take a minute." All of these 62 runs passed, several at once on a debug build.
+
+| Runs | Took | Tours waited for |
+| --- | --- | --- |
+| 36 | 5 to 11 s | 0 |
+| 8 | 22 s, of twelve that started together beside a build | 0 |
+| 4 | 62 to 64 s | 1 |
+| 7 | 121 to 122 s | 2 |
+| 7 | 181 to 182 s | 3 |
+
+The relays first meet as a run starts, and tour every 60 s from then, so each slow run ends just after a tour. The waits are the crowd's, for "notes and votes" and "every save".
+In the three slow runs whose logs were read, only the lanes between the two parted relays were down.
+
+Say that A and B are parted. A confirms a save with C, but C begins no round for a twin's goods. So a phone that waits at B hears of it by B's next tour of C, unless some other round brings it first.
+The guardians' receipts come back the same way. These are simulated seconds, with the owner at A and no other traffic, in 8 placements of the guardians.
+
+| Guardians | A save | A rotation | Two, asked for together | Three |
+| --- | --- | --- | --- | --- |
+| Any at C, or three at A | Up to 1 | Up to 1 | Up to 1 | Up to 1 |
+| None at C, and three or more at B | 105 | 105 | 225 | 345 |
+
+`with_guardians_behind_a_failed_link_a_save_and_a_vote_take_a_minute_each_way` holds a save and a rotation to 120 s.
+
+**The test can still run out of patience.** Each of its waits may take 240 s, and the longest here took 119.7 s. But the crowd rotates at random, and rotations take turns.
+If an identity of the last row has three left when the crowd stops, the wait for "every save" fails. Two barely fit. No run had either.
+
+A cure to try: C begins a round of its own for the goods of a twin that reports no sure third, while C reaches that third. More frequent tours would do too, at the cost of comparing sums that load keeps changing. Neither was built.
 
 ## Refilling and restarting
 
@@ -151,10 +181,36 @@ It probed a quiet link every 15 s, so it took up to 16 s to leave a frozen site.
 
 | Seed | Kinds | What the checker said |
 | --- | --- | --- |
-| 31000040 | `moves` | A relay has shown a run that only its own site had synced (rule 3). |
+| 31000040 | `moves` | A relay has shown a run that only its own site had synced (rule 3). [The audit was wrong](bugs/audit-faults-whole-answers.md), here and in the next three rows. |
 | 31000114 | `edits`, `repairs`, `snapshots`, `batches` | The same |
 | 31000253 | `liars` | An answer lacks a receipt that two sites had synced before the question (rule 4). |
 | 31000234 | `people`, `consent` | An answer lacks a run that all three sites had synced. |
-| 31000055, 31000186 | `buckets` | A relay has 531,069 or 413,182 bytes, and its limit is 344,064. |
-| 31000284 | `pushes` | The hosts never stop sending. |
-| 31000069 | `batches` | A successor lacks the orphan of a value that is not firm. |
+| 31000055, 31000186 | `buckets` | A relay has 531,069 or 413,182 bytes, and its limit is 344,064. [Fixed](objects-in-cells.md#a-twin-that-hauls-late). |
+| 31000284 | `pushes` | The hosts never stop sending. [Fixed](pushes-in-a-cell.md#twins-that-never-stopped-writing). |
+| 31000069 | `batches` | A successor lacks the orphan of a value that is not firm. Fixed: a removed seat's orphaned delete had hidden its own pending edit. |
+
+Six more failed at that commit. `narrow` 31000410 and `deletes` 31000465 were the audit too, and `buckets` 31000320 was a relay past its limit.
+`edits` 31000466 and 31000477, and `batches` 31000464, failed with the words of 31000069. The first two have its cause, and pass now. The third had drawn another story by 1f96463d.
+
+### Further seeds
+
+The 16 kinds then took turns on cells, with 3,720 seeds from 41000000 at 1f96463d, and 2,874 at 262d347a. Seven failed, about one in 940. So did one of 1,200 on separate relays, in the last row.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| `edits` 41001160, `pushes` 41002865 | The audit | They pass the [mended one](changed-checks/audit-after-a-loss.md). |
+| `buckets` 41001385, 41004745 | A relay past its limit, like 31000055 | Not traced. They pass since that fix, perhaps with another story. |
+| `buckets` 41004270 | [A successor shows a replaced film, and no orphan](bugs/film-returns-behind-a-deleted-note.md) | **Open,** with an expected failure |
+| `months` 41005611 | [The model of what users see](changed-checks/unseen-values.md) | Mended |
+| `repairs` 41005774 | [A replaced save returns as an orphan](bugs/replaced-save-returns-as-an-orphan.md) | Fixed |
+| `edits` 33000276 | [A late closing names too little](bugs/late-closing-relies-on-a-base-that-it-leaves-out.md) | Fixed |
+
+Later builds ran 10,440 more on cells, and 480 on separate relays. Of those on cells, the last 2,328 were at f7466e0d, and none of them failed.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| `releases` 41009641 | [A compaction restarts a deal's week](bugs/compaction-restarts-a-deals-week.md) | **Open,** with an expected failure |
+| `repairs` 41011707 | [The audit](bugs/audit-reads-the-wrong-disk.md) | Mended |
+| `liars` 41017209, on separate relays | [A late closing drops a base](bugs/late-closing-drops-a-receipted-base.md) | **Open,** with an expected failure |
+
+Five of all these were new finds in the code of phones, so further seeds will probably find more. The gate's 1,000 seeds of each kind on one commit are not shown.

@@ -82,7 +82,7 @@ Each was of `kinfold fleet hostile --seeds 0..100000`, in ten parts, and was sta
 Each long run found something that the one before had not, at about one failure in 25,000 seeds. A
 clean run of 100,000 therefore does not mean that no such stall is left.
 
-The next round ran fresh seeds on each new commit, 4,000 to 6,000 at a time: about 90,000 `honest`
+Fresh seeds then ran on each new commit, 4,000 to 6,000 at a time: about 90,000 `honest`
 seeds from 100,000 on, and about 20,000 of each other kind. The first 25,000, on 0.1.0, were clean. The
 later table above has what the rest found. Seven more faults were the simulator's own, three of them a true
 statement that left after its facts had been dropped. Two faults broke a rule, and both

@@ -19,8 +19,7 @@ Such a founding now vouches only for the relays that have stopped. The price is 
 
 Guardians' words count for nothing during the wait, since the old relay may take saves afterwards. And no object is condemned, since a mailbox that names it may be yet to come.
 
-A mailbox that was current on the cells **before** the first import stays so, whatever the old relay's had. That is wrong only if phones used the cells, went back to the old relay, and that one then lost their saves.
-`return-to-old-relay-hides-save` shows it. A new generation at the first import would cure it, but every journal that only the cells have known would then need three guardians.
+At first a mailbox that was current on the cells before the import stayed so, and `--copy final` was believed. [Claims](claiming-old-relays.md) ended both.
 
 **Rot near the end of an old relay's log** took a mailbox back unnoticed, and the import vouched for it (`rotten-log-comes-in-as-current`). A lone relay learns of that from phones' stamps, and a cell does not.
 A record that cannot be read names no mailbox, so an import whose replay has stepped over one now vouches for none. The price is that a write which a crash has torn costs the same refill.
@@ -56,6 +55,6 @@ The command keeps only the places of one partition's pieces in memory. Nothing n
 
 ## From a live service
 
-[import-live.sh](import-live.sh) ran once, before the import compared first: two cells on PostgreSQL with SeaweedFS, and eleven phones of 0.9.0, six of which saved three times a second throughout.
+[import-live.sh](import-live.sh) first ran before the import compared first: two cells on PostgreSQL with SeaweedFS, and eleven phones of 0.9.0, six of which saved three times a second throughout.
 A save was acknowledged during the wait, and a wake failed. Afterwards all eleven were caught up, and six new phones of 0.9.0 recovered all 1,448 values, 120 MB, unchanged. No object was missed.
 It left out the step that makes the old credentials read-only.

@@ -36,6 +36,22 @@ A twin's objects also no longer count as spared, which would have raised an aler
 The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.01 to 1.02 times their 29.4 MB, where the target is 1.3.
 What is uploaded while the bucket is out of reach is still stored three times.
 
+## A twin that hauls late
+
+In seeds 31000055, 31000186 and 41001385 of `buckets`, a relay with a limit of 256 KiB held up to 451 KB. A twin takes all that another has, and a relay that has hauled has room for more.
+So one whose bucket stays out of reach, as with a wrong key, grows by all that its twins haul, until its disk is full.
+
+| Option | Verdict |
+| --- | --- |
+| Each relay says `full` by its fullest twin | One relay's wrong key would stop the cell's saves. |
+| Haul at once when nearly full | It does nothing for a relay that cannot haul. |
+| Take nothing beyond the reserve | Twins that have each taken other goods could never become level. |
+| **Take no chunks beyond the reserve, and take their places later** | Chosen. The sender hauls them, so the wait ends. Meanwhile the other two confirm, and this one answers `busy` for that mailbox. |
+
+Small facts and statements still cross whatever the limit. The test is `a_twin_that_cannot_haul_stays_within_its_limit_and_takes_the_places_of_the_rest`.
+
+Seed 31000321 kept stray objects because of [the checker](changed-checks/twins-objects.md#strays-of-a-second-journal).
+
 ## Seed 72
 
 Of `fleet hostile --cells --kind buckets`, seeds 0 to 83 were run, and 72 failed: a relay showed a receipt that no disk had. The lost object 10 s before had no part in it.

@@ -58,6 +58,11 @@ With four wakes and challenges at random times, a guardian would make 2.3 statem
 
 It costs one more slot for each guardian, and single proofs stay in theirs when a bundle has outdated them. That is the 1% in the last row.
 
+## Testing
+
+A tester read the rules, and found no fault. `tools/cases/upgrades/bundles-pass-old-relays.sh` has the orders that were tried on the real programs, through relays of 0.9.0 and beside two guardians of 0.9.0:
+a sleeping device, wiped relays, a device whose clock is 100 days ahead, guardians' folders that are put back, and reports of lost seats. `health` and `complete_as_of` were true and fresh in each.
+
 ## Not tried
 
 - **One signature by the share for all nonces.** A guardian still makes three. But guardians that had seen different challenges would sign different messages, and a device could no longer check five proofs in one pairing.

@@ -9,6 +9,7 @@ Sixteen cases showed faults of kinds that users of similar systems have reported
 | What races? | Whole handshakes. An address that has taken the call gets 1 s, and not 250 ms. | With 250 ms, any path whose round trip is over 125 ms costs a relay with two addresses a second handshake for each dial. |
 | Who looks names up? | The system's resolver, on a thread for each name that nothing waits for. | A resolver in Rust would miss a phone's private DNS, its VPN and its NAT64 mapping. The runtime's blocking threads held the process for 40 s after a wake of 2 s. |
 | When is an IPv4 address looked up? | Only once it has failed or had its head start. | Asking first costs a thread for every dial. |
+| In which order do several names go? | They take turns, with the addresses of their last answers too. | Each of a lost site's addresses costs 250 ms. Turns for fresh answers alone helped only a process that had never dialled. |
 | Which failure is reported? | The one most likely to be the peer's own: a proved version, then `busy`, then a hang-up, then a stranger, then silence. | The last one depends on timing. |
 | Does a proxy come from the environment? | No. The app or `phone.toml` names it, and no dial goes around it. | `HTTPS_PROXY` would cut off phones that work today, since many proxies allow only port 443. |
 

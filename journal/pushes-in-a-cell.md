@@ -36,6 +36,7 @@ The model has three pushes, two restarts, and letters in any order. It fails wit
 
 **Cost.** If two relays of a cell restart together, or one does while another is away, the cell sends no silent push for an hour. A restart cannot be told from an old disk, and downtime cannot be measured with a clock that may be wrong.
 Phones in a partition that has moved wait that hour too. Recalling from the former cell would end that, and was not built. Questions never wait.
+No rule ends the pause and keeps the bound: two relays that have lost their claims cannot know that the next push is not a third. It is a known issue.
 
 ## The records
 
@@ -51,6 +52,26 @@ A phone whose journals are all in other cells looked like a stranger to the cell
 
 The first run of the simulator still failed 35 of 120 seeds. Simulated relays with equal clocks had equal seeds, so their claims had the same numbers, and each took the others' for its own. A claim's number now has its site too. And a relay that only forwards never put off its timer.
 With both mended, seeds 0 to 400 pass, on one cell or two. They had no moves of partitions yet.
+
+## Twins that never stopped writing
+
+Three seeds of `pushes` ended with "the hosts never stop sending": 31000284 at eef7eb83, and 31000726 and 31000892 at 1f96463d. In the first, one record was written about 70 times in each 50 ms, amid 2,500 copies.
+
+1. C had heard the phone. A and B each held an earlier note that the phone was wanted.
+2. A wrote its want. An old copy came from a twin, and the join ended the want, since the phone had been heard since.
+3. That failed A's look, which kept its note. The next copy had A look again at once, and not after its back-off.
+4. Each write made the copies on their way old. A relay answers an old copy with its own, so the letters never ended.
+
+| Option | Verdict |
+| --- | --- |
+| A look writes no want that a join would end | It ends only this loop. A join also brings back a want or a push that a look has removed. And after a clock has gone back, a record's `heard_ms` would drop new questions. |
+| A copy no longer cuts the back-off short | A's back-off was 1 ms, so A alone keeps the letters going. |
+| A count for each site, so that an old copy changes nothing | An old disk repeats counts, and its copy would replace a newer token. |
+| **A relay writes again only after its twins have been quiet** | Chosen. Each copy that conflicts begins the wait anew, so the letters end, and then one site writes first. |
+
+The first three were rejected by argument, and not tried. The quiet is 150, 300 or 450 ms by site. It doubles with each look that fails, three times at most, or twins that are over 150 ms apart would meet each time.
+A copy that simply follows the relay's own puts nothing off, so a flood of saves starves no question. New notes and due pushes do not wait.
+The test is `twins_whose_notes_conflict_stop_writing_and_show_a_later_question_once`.
 
 ## What is not shown
 

@@ -588,7 +588,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
         Edit("relay/objects/haul.rs", "if !ledger.is_writing(journal, name) {", "if false {"),
     ),
     "upload-named-without-its-note": (
-        "an_upload_whose_object_was_collected_meanwhile_is_sent_again",
+        "an_upload_to_a_cell_names_no_object_that_was_collected_meanwhile",
         Edit("relay/objects/upload.rs", "self.ledger.has(object)", "true"),
     ),
 }

@@ -16,10 +16,9 @@ mod tls;
 #[path = "../../crates/kinfold/src/net/traffic.rs"]
 mod traffic;
 
-use std::path::Path;
+use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use kinfold::{Contact, Phone, PhoneOptions, Relay, RelayList, RelayOptions, Role};
 use kinfold_core::crypto::SigningSecret;
@@ -94,9 +93,7 @@ fn run(input: &[u8]) {
 
 impl Stage {
     async fn start() -> Self {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("target");
-        fs::create_dir_all(&folder).unwrap();
-        let folder = tempfile::tempdir_in(folder).unwrap().keep();
+        let folder = kinfold_fuzz::folders::lasting();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut options = RelayOptions::new(folder.join("relay"));
         options.listen = ([127, 0, 0, 1], 0).into();

@@ -11,6 +11,13 @@ pub fn releases() -> Vec<PathBuf> {
     entries(&root.join("../crates/kinfold/tests/formats/fixtures"))
 }
 
+/// A folder that lasts for as long as a target's nodes run.
+pub fn lasting() -> PathBuf {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("target");
+    fs::create_dir_all(&folder).unwrap();
+    tempfile::tempdir_in(folder).unwrap().keep()
+}
+
 /// A copy of the files in `folder`, because opening a store may change them.
 pub fn copy(folder: &Path) -> TempDir {
     let copy = tempfile::tempdir().unwrap();

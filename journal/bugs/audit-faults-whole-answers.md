@@ -30,4 +30,15 @@ That is wrong for receipts. An older one replaces a later one if it counts for m
 4. Site 1 syncs the later receipt together with the facts. There the older one would be stored, so the audit notes that it is lacked.
 5. All three now have the same digest, which by the audit's records has the receipt in two sites and lacks it in the third. The last record wins, and the answer is said to lack it.
 
-**Cure.** A mailbox that passes over a receipt whose facts it lacks, for a later one, does not hold that receipt. Count it as refused, so that it is offered again after each sync.
+**Cure.** A mailbox that passes over a receipt whose facts it lacks, for a later one, does not hold that receipt. It counts as lacked, so that it is offered again after each sync.
+
+## The other seeds
+
+Both cures [are made](../changed-checks/audit-after-a-loss.md). The first also explains these, each of which has an item that the audit first sees after a disk was emptied.
+
+| Seed | The item | Why it is new |
+| --- | --- | --- |
+| `moves` 31000040, `edits` 31000114 | A run, shown just after one of its two sites was emptied | The relay cut it another way than the device had. |
+| `deletes` 31000465 | A commit, uploaded after all three were emptied | The relays had held that commit in another form. |
+| `narrow` 31000410 | An `Unready`, likewise | It had first come in a `Disown`, which the audit does not note. |
+| `edits` 41001160 | A vote that came late, and was confirmed while one site was empty | That site and the relay had both synced the commit that makes it void. |

@@ -1,6 +1,6 @@
 # Bucket move gives up confirmed save
 
-**Promise.** RULES.md: never lose data that was confirmed as saved, or that can't be replaced. docs/bucket.md, "Move to another". The save is confirmed by both relays and still pending, so this is not P1.
+**Promise.** Never lose data that was confirmed as saved, or that can't be replaced. docs/bucket.md, "Move to another". The save is confirmed by both relays and still pending, so this is not P1.
 
 **Trigger.** The documented move: copy with the markers, change the setting, copy once more. Ann uploads a photo after the first copy, loses her data folder, and wakes in the 15 s before the second.
 

@@ -22,7 +22,7 @@ Errors that single out one object, and a put's progress, are in [an entry of the
 
 | Fault | Fix | Rejected |
 | --- | --- | --- |
-| An object that alone took over 3 s to begin was refilled. | A time-out is `Miss::Late`, which casts no doubt. The object's next read may take 15 s. | Failing the probe for 30 s, as after throttling: one object that hangs would hold up all of its journal's hauls. |
+| An object that alone took over 3 s to begin was refilled. | A time-out is no loss. The object's next read may take 15 s. | Failing the probe for 30 s, as after throttling: one object that hangs would hold up all of its journal's hauls. |
 | A server that pages only by `marker` showed one page. | `pages.rs` makes a token of the last key, and signs the next request again. A page that brings no later key is an error. | Refusing it at the start, which needs objects to list. |
 | `https://BUCKET.HOST` was refused. | An address with no path names its bucket by the host. | |
 | A new relay failed its start behind a dead name server. | It waits for the name before its first request. Pushes and the bucket share `names::of_host`. | |

@@ -1,6 +1,6 @@
 # Primary with old disk rewinds standbys
 
-**Promise.** P228, P229, P239, P10; RULES: "A node that comes back with an old or empty disk catches up before it votes or answers".
+**Promise.** P228, P229, P239, P10. A node that comes back with an old or empty disk catches up before it votes or answers.
 
 **Trigger.** One fault: site 0, with the primary and the relay, is killed and comes back at once with an earlier snapshot of PostgreSQL's folder. Both standbys are sound and current.
 

@@ -9,7 +9,7 @@
 **Fix.** After a failed read, a haul reads that object again. Three failures, 3 s apart and each followed by a good read of the marker, count as a loss. That covers `EIO` in a folder and a read that hangs.
 Nothing is dropped on that verdict: the object is still tried, and goes only once a member has sent its bodies.
 
-**Tests.** `an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works`. [A later rule](../loss-and-progress-in-a-bucket.md) keeps those 6 s only for an object that ends early.
+**Tests.** `an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works`. [A later rule](../loss-and-progress-in-a-bucket.md) waits for a quarter of an hour in place of those 6 s.
 
 **Cost.** Up to three reads of 4 MB after a failed one. An error of over 6 s that passes may cost one member a needless upload of that object.
 

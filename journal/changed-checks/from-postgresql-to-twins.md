@@ -59,3 +59,12 @@ The checkers, the audit and the record check have no new exemption. The first th
 
 The last row of "Dropped" lost a promise that still holds. In two of its stories a copy condemns the original's objects, and the original must take that back in time.
 `owning-copy-of-cell-deletes-objects` now plays that on a cell. The third, a cell that is made anew under its name, still has no case.
+
+## A reading of the four weaker checks
+
+| Check | Verdict |
+| --- | --- |
+| Twice `total_bytes_max` | As its row says. Uploads to one relay are still held to the limit itself. |
+| The relay that is cut off | As its row says. Its other phone, which is idle, must still leave within the same 5 s. |
+| Nine writes | Only on the slow link. The two faster ones still allow three. The test also waits a minute longer before it counts, which the row does not say. |
+| The crash after a write | Nothing demanded that a seed on cells reaches `crash_after_object`. `a_cell_deletes_the_objects_that_it_has_condemned` now does. That story also allows a photo's objects up to four times its size. |

@@ -35,3 +35,27 @@ Three tests went with no row above, and with nothing as strict in their place:
 - `a_mailbox_of_50_mb_comes_along`. Only [a measurement](../import-into-cells.md) imports so large a mailbox.
 - `a_list_that_leaves_a_service_alone_opens_a_gap_unless_it_has_taken_the_other_over` had eight cases. The one with no gap is kept, and a wait that has not ended has tests. A list that drops an old relay which was never imported has no test among those of imports.
 - `the_gap_of_relays_that_one_phone_has_refilled_comes_along`. Its successors have a mailbox that is missing, trimmed or of an old release, and none that a phone has refilled after a wipe.
+
+## Imports claim the old relays
+
+[The rule](../claiming-old-relays.md) changed these, in `tests/cli/imports/`.
+
+| Was | Is |
+| --- | --- |
+| An import changes no file. | It changes none but `claim` and `origin.new/`, and none at all in a copy. |
+| Unpacked folders, given as `--copy final`, come in current. | The tests first give them their own `origin`. A true copy has a test of its own, which also has the refusal without `--copy`. |
+| A backup with the plain generations comes in current. | It comes in whole and out of date. The tests of a current one write what the claim's statements would print. |
+| A final backup is refused if a mailbox has no generation, or if all are out of date. | It is refused if a partition has no claim or other tags. With no claim at all there is nothing to protect, so it goes on. |
+| `cut-log-comes-in-as-current`, which was only in a patch | It still fails, and so does the same history on a relay of 0.9.0 with no import. It is a limit of trust. `cut-log-outlasts-a-guardians-wake` lets one guardian wake first, and passed before the change too. |
+
+**A second reading** compared each with its earlier form, and found them as the rows say. One is looser: the generations alone now end the wait with every mailbox out of date, though a claim could still be made.
+That stays, since they are all that an operator has who cannot change the old cells, and no answer is wrong. The tests of a current backup compute the sums of tags themselves, so only `import-live.sh` shows that the statements agree.
+
+The reader's [own fixes](../claiming-old-relays.md#what-a-tester-found) changed two checks. `a_relay_does_not_start_after_its_import_and_one_that_was_freed_vouches_for_nothing` gives the freed folder an origin,
+as a start would, and demands the same of it. `old-relay-serves-after-its-import` goes back without copying the folder, and also demands that a failed start breaks no claim.
+
+A model that wrote neither compared both with their forms before 20f0114a, and ran neither. Both are as strict.
+
+- The test keeps every assertion, and adds one on the bar's README. The origin that it gives is the harder case, since the folder then passes for the original. The folder without it is in `a_folder_whose_bar_is_deleted_counts_as_a_copy`.
+  Its bar is now made by hand, so that the import makes one is left to that new test and to the case.
+- The case still demands that all three old releases fail to start. It no longer starts a copy, which the manual no longer advises. `freed-relay-hides-the-services-save` demands that the freed folder gives no wrong answer.

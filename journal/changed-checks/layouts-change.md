@@ -17,4 +17,7 @@ The audit is a little looser: a site counts once any of its disks has synced an 
 The last command of a `hostile --cells` seed had to succeed. A move into a cell with no room is now [withdrawn](../what-a-refill-and-a-move-take.md#a-move-heeded-no-limit), so that cannot hold.
 The check accepts the refusal only if the relays' counts show that the room may be lacking: all cells together, with the journal's own counted twice, hold more than `total_bytes_max`.
 Twice, because a copy sends each statement before and after the facts. Any other refusal is run again, and fails the seed after 300 s as before. So nothing changes for a seed whose relays have room.
-The check `bounded` is unchanged. Nobody else has read this change.
+The check `bounded` is unchanged.
+
+**A second reading** found the excuse too wide. With little room it passed any command that had ended without success, also one that never began, or a move that was withdrawn for its bucket.
+It now needs the refusal that names the room. One that comes though there is room is still run again, since a relay may have stopped its copy during the faults.

@@ -46,3 +46,32 @@ The old lie "replicas differ" was missed when its owner had one device in that c
 
 The stage `record` plays one storm of seed 2 on a cell, then the recoveries. On a development build and a busy machine it passed 9 times in a row, in 30 to 43 s.
 A seed fixes the draws and not the timing, so a rare failure is a find: its record is kept in `$TMPDIR`.
+
+## The second reader
+
+Someone who wrote neither checker compared the two, check by check. The five false alarms are judged rightly, but the exemption for a release or an end was too wide.
+It now applies only from day 30, before which no wait can have ended.
+
+| What had got weaker | Listed above | Now |
+| --- | --- | --- |
+| A phone could use 96 MiB, where the promise check allowed 64. | No | 64 |
+| A recovery with too few yeses had to hold no fact. Only its reads were still checked. | No | Each recovery's `status` is recorded and checked. |
+| A removed device had to get no save acknowledged. That was checked only after a recovery. | No | After every removal |
+| A seat's logs had to last for 16 harms. | No | Restored |
+| A loser had to be told the winner in storms too. | In part | In every run |
+| A recovered phone was held to all acknowledged data only in reads that ended within 2 s, so a busy machine skipped some. | No | Its first reads always are. |
+| An acknowledgement was checked only if it came within 3 s, and a guardian that was cut off counted as online. No fault left just two in reach. | In part | All are checked against who was in reach, and `two_left` is that fault. |
+| A phone could dial another's wire, round its own cut. | Yes | A wire looks its caller up again. |
+| `phases` and `regret` were played in a calm. | Yes | Relays are killed, frozen and wiped meanwhile. |
+| `turns` was played on new phones. | Yes | Also on those that have been through the storms |
+| A rush had no guardian changes or killed phones. | Yes | It has both. |
+| No relay fell silent for all phones at once. | Yes | `sites` cuts relays off, also one way. |
+| Every run ended by planting the lies. | No | One run of the suite does. |
+
+These stay weaker. `purge` draws its one holder, where each guardian had its turn. A `narrow` run need not show a `busy`. An earlier release meets no recovery before its update.
+The scenes meet no rotten relay.
+
+One old check was also made stricter. What one device has synced must reach the next, and any fault of any relay used to excuse that.
+Now only harm to the disk of the mailbox that both were level with does, or a leap of days.
+
+The lie "epoch went back" was missed when the last status was a deleted identity's. It now repeats an active one.

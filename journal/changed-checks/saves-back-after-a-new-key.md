@@ -12,3 +12,6 @@ None was acknowledged. The calm demanded that they be, because a phone held them
 
 A save is excused only if a fault took it from its phone, it was on that disk again only once its seat had ended there, and the phone still reports the tip of its log as lost.
 One that came back earlier, or whose tip did, must be acknowledged as before. The seed is in `they_hold_on_seeds_that_have_failed`.
+
+**A second reading** found that the code demands all three conditions, and excuses only the calm's demand for an acknowledgement. The last condition is the phone's own word, and the other two come from its disk.
+It does not demand that the phone lists the save as an orphan.

@@ -11,6 +11,6 @@ A **note** is a small value and a **photo** a large one. **Days online** are day
 | R13 to R15 | [Disks](disks.md) |
 | R16 to R18 | [Space](space.md) |
 | R19, R20 | [Moving](moving.md), [succession](succession.md) |
-| The network | [Sync](sync.md), [order](order.md), [completeness](completeness.md), [versions](versions.md) |
-| Servers | [Cells](cells.md), [layouts](layouts.md), [the slip](slip.md), [objects](objects.md) |
-| The code | [Architecture](architecture.md) |
+| The network | [Sync](sync.md), [order](order.md), [completeness](completeness.md), [versions](versions.md), [overload](overload.md) |
+| Servers | [Cells](cells.md), [layouts](layouts.md), [the slip](slip.md), [objects](objects.md), [pushes](pushes.md) |
+| The code | [Architecture](architecture.md), [special stretches and the index](formats.md) |

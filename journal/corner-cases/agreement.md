@@ -160,6 +160,8 @@ This stops a stolen device that only syncs. It gets facts again in these cases:
 
 ### An honest phone that loses its seat
 
+If the last save of a log is lost, earlier ones that come back after the old seat's end may be a thief's, and are orphans.
+
 | The phone | What happens to its pending saves |
 | --- | --- |
 | Runs `replace-key`, which removes its seat and gives it a new one | The new seat's base descends from them, unless another device has removed the phone or given it a seat since. |

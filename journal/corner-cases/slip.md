@@ -80,6 +80,7 @@ that come with it, and drops the same. It then takes no goods from a twin whose 
 | Lost bodies | An [object](../../docs/protocol/objects.md) is lost, and the author of a pending value in it has no copy either | The pending facts whose bodies each twin has in that object. They wait aside until it is back. A twin that has them elsewhere keeps them, and gives them to the others. |
 
 `ban` gives its order to a relay of the journal's cell. The order is obeyed once a round that is not doubted has brought no higher number. Until then, `ban` gives it again.
+An order to ban a journal, or to lift that, raises its number to the order's time. So one that was given up undoes no later one, unless the operator's clock has gone back.
 Each relay also copies the numbers to a file beside its key, and takes them back when it starts. So a ban outlasts the loss of all three data folders.
 
 A deletion needs no number. Its last commit is among the goods, and a mailbox that has it takes nothing more.

@@ -145,3 +145,7 @@ that proposal, and guardians approve it as they would a release. Nothing can fol
 A replica that applies the end drops every fact and statement, takes no more, and erases its keys. It keeps the commits, and shows them to anyone who
 names the journal, because they prove the end to a phone that was away. Such a phone could fill a relay that has forgotten the journal. So the phones
 that know of the end give the mailboxes the commits again, in one week of each month.
+
+## Small proposals
+
+For a proposal of up to 1 KiB that needs no yes, such as a removal, the first two [steps of `chain_bytes_max`](../../docs/limits.md#disk) leave out the current epoch's proposals.

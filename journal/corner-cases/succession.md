@@ -101,6 +101,7 @@ The device saves such a value as an orphan, which accounts for it. It ends when 
 | The owner abandons the successor. | The device is back in the former identity, with the operations that were open there. |
 | A device hears, before it copies, that it was removed from the former identity. | Its pending saves may be a thief's, so they become orphans. |
 | A thief succeeds. | He has what he could have exported. Live guardians still recover the owner. |
+| A joining device has over 32,768 keys that the successor lacks. | It plans their copies in one step, which needs one long wake. |
 | The first device is lost before its mark has left. | The others copy only when told to copy in part. Its pending saves that had not left are lost with it. |
 | Two devices copy the same value at once, or it was an orphan first. | It counts twice against the quota until compactions have dropped one. |
 | A device has not woken since the week after a copy was made. | Compactions leave that copy, and earlier saves of its log, until the device wakes or is removed. |

@@ -3,12 +3,16 @@
     python3 -m tools.record_check --kinfold PATH --seed N --seconds S
     python3 -m tools.record_check --check FOLDER/record.jsonl [--doctor]
 
-It exits with 0 if all held, 1 on violations, and 2 if its set-up failed. --doctor plants lies in a kept record.
+It exits with 0 if all held, 1 on violations, and 2 if its set-up failed or a lie was missed.
+--doctor plants lies in the record.
 
 A seed fixes the draws and the profile, not the timing. `--with a,b` and `--without a,b` override the profile.
-`--with cell` makes the relays the three twins of a cell.
+`--with cell` makes the relays the three twins of a cell, and `two_cells` of two. With `sites`, whole sites are killed, frozen,
+cut off one way or both, emptied and put back, while partitions move. `bucket` adds one, which then loses objects.
+suite.py plays a set of runs, and judges each promise.
 Scripted scenes are played only when asked for: `--upgrade-from OLD`, and `--with` `phases` (copies of each phase come back),
-`consent` (yeses across a rival commit), `turns` (one wake each), `regret` (a cancelled deletion) or `slow` (slow relays and a crowd).
+`consent` (yeses across a rival commit), `turns` (one wake each), `regret` (a cancelled deletion), `slow` (slow relays and a crowd),
+`outages` and `blackouts` (one site or several fail, in the worst orders) or `drafts` (a draft's backup).
 Days need `unshare --time` (and `cc` for the wall clock); full disks need `unshare -m`. Without them those
 faults are left out, and the summary says so. The folder of a failed run keeps its record and logs.
 
@@ -18,10 +22,10 @@ only a quorum of guardians, after one guardian too few has been tried. No more g
 
 It checks that all that anyone saw acknowledged is on each device in a calm, on each new device and after each recovery; that
 replicas agree, and never go back; that each prior state has one commit; that troubles are told, and have a cause; the claims of
-`sync`, `wait`, `health`, `full` and `conflict`; a ceiling on memory; and that nothing stalls, crashes or panics.
+`sync`, `wait`, `health`, `changes`, `keys`, `full` and `conflict`; that batches are whole; a ceiling on memory; and that nothing stalls, crashes or panics.
 
-A "stall with no relay" fails the run, which then lets a week pass and goes on. If that week ends it, it is the known wait for
-the home (docs/known-issues.md). Otherwise there is also a "stall that outlasts a week".
+A "stall with no relay" fails the run, which then lets a week pass and goes on. If that week does not end it,
+there is also a "stall that outlasts a week".
 
 It does not check power loss, scale, liars, privacy, objections or the bindings. A run with `--allow` is not a pass.
 """
@@ -64,7 +68,8 @@ def main() -> int:
     parser.add_argument("--with", dest="add", default="", help=" ".join([*FEATURES, *SCENES]))
     parser.add_argument("--without", default="")
     parser.add_argument("--check")
-    parser.add_argument("--doctor", action="store_true")
+    parser.add_argument("--doctor", nargs="*", metavar="RULE")
+    parser.add_argument("--summary", type=Path, help="write the outcome to this file, as JSON")
     parser.add_argument("--keep", action="store_true", help="keep the record of a run that passes")
     parser.add_argument(
         "--hold",
@@ -151,8 +156,12 @@ def main() -> int:
         shown[rule := text.split(":")[0]] += 1
         if shown[rule] <= 3:
             print("   ", text[:1500])
-    if args.doctor and doctor(events):
-        return 1
+    if args.doctor is not None:
+        broken += [f"a lie was missed: {rule}" for rule in doctor(events, args.doctor)]
+    if args.summary:
+        counts = checker.counts + Counter(profile["has"])
+        counts.update(c["a"][0] for c in checker.of["call"] if c["rc"] == 0)
+        args.summary.write_text(json.dumps({"found": found, "broken": broken, "counts": counts}))
     if folder and (found or broken or args.keep):
         print("    kept", folder, dict(shown))
     elif folder:

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import Any
 
-from . import scene_checks
+from . import claim_checks, scene_checks
 from .common import (
     FIRST_WITH_STRICT_SYNC,
+    HARMS,
     PHONE_MIB_MAX,
     RELAY_MIB_MAX,
     Entry,
@@ -17,6 +19,13 @@ from .common import (
     digest,
     value_of,
 )
+
+NO_LOGS = "can start no more logs"
+# A seat has 32 logs. It starts two, and two more after each harm to its disk.
+LOGS_SPENT_HARMS = 16
+# What was on its way when a wire was cut still arrives.
+CUT_LAG_S = 0.05
+CLOSED_WIRES = ("refuse", "hole", "mute", "deaf")
 
 
 class Write:
@@ -32,6 +41,7 @@ class Write:
         self.must, self.may = set(), None  # The facts that it surely replaces, and at most.
         self.acked = self.original = None
         self.saved = call["rc"] == 0
+        self.deleted_by = math.inf  # A time from which a delete may have replaced it.
 
     def __repr__(self) -> str:
         return f"{'delete' if self.size is None else 'put'} {'/'.join(self.key)} ({self.size} B, {self.fact}) on {self.n} at {self.t0}"
@@ -44,21 +54,29 @@ def saved_nothing(c: Entry) -> bool:
     return c["rc"] in range(2, 8) and not ("--wait" in c["a"] and c["rc"] in (4, 5))
 
 
+def facts_of(c: Entry) -> list[str]:
+    """What a put, a delete or a batch says that it has saved."""
+    if c["rc"] != 0:
+        return []
+    return list(c["out"]["facts"].values()) if "edits" in c else [c["out"]["fact"]]
+
+
 def room_for(size: int, quota: int) -> int:
     """The quota's last 1/32 takes no value of over 64 KiB (docs/limits.md)."""
     return quota - quota // 32 if size > 64 << 10 else quota
 
 
 def may_save(c: Entry) -> bool:
-    return c["a"][0] in ("put", "delete", "import") or (c["a"][0] == "orphans" and "key" in c)
+    return c["a"][0] in ("put", "delete", "apply", "import") or (
+        c["a"][0] == "orphans" and "key" in c
+    )
 
 
 class Checker:
-    HARMS = ("wipe", "old_data", "old_home", "flip", "tear")
-
     found: dict[tuple[str, object], str]
     counts: Counter[str]
     dropped: set[Write]
+    batches: list[list[Write]]
     writes: defaultdict[Key, list[Write]]
     sized: dict[tuple[Key, int], Write]
     facts: dict[str, Write]
@@ -72,6 +90,7 @@ class Checker:
                 self.calls[e["a"][0]].append(e)
             if e["e"] == "fault":
                 self.faults[e["n"]].append(e)
+        self.saves = self.calls["put"] + self.calls["delete"] + self.calls["apply"]
         self.has = set(self.of["profile"][0]["has"])
         self.calms = [0] + [e["t"] for e in self.of["calm"]]
         self.online = defaultdict(list)
@@ -109,7 +128,7 @@ class Checker:
     def shaken(self, n: str, t0: float, t1: float) -> bool:
         """Whether its pending saves of t0 may be lost or orphans by t1."""
         t0 = self.last_calm(t0)
-        return self.faulted(n, self.HARMS, t0, t1) or any(t0 <= t <= t1 for t in self.seatings[n])
+        return self.faulted(n, HARMS, t0, t1) or any(t0 <= t <= t1 for t in self.seatings[n])
 
     def gather(self) -> None:
         w: Write | None
@@ -132,6 +151,7 @@ class Checker:
                     w.acked = c["t"] if c["out"]["state"] == "acknowledged" else None
                     w.must = set(c.get("named", ())) if not self.shaken_any(c) else set()
                 tags[c.get("tag")] = w
+        self.batches = [self.gather_batch(c) for c in self.calls["apply"]]
         for c in self.calls["orphans"]:
             if "key" in c and c["rc"] not in (3, 4, 5, 6, 7):  # It may have made a delete.
                 self.writes[c["I"], c["ctx"], c["key"]].append(
@@ -167,6 +187,27 @@ class Checker:
                         and not self.shaken(w.n, w.t0, c["t"])
                     ):
                         w.acked = c["t"]
+        for batch in self.batches:  # What is owed of one change is owed of all.
+            acked = min((w.acked for w in batch if w.acked), default=None)
+            for w in batch:
+                w.acked = acked
+
+    def gather_batch(self, c: Entry) -> list[Write]:
+        batch = []
+        for name, size in c["edits"].items():
+            fact = c["out"] and c["out"]["facts"][name][:12]
+            batch.append(w := Write(c, (c["I"], c["ctx"], name), size, fact))
+            w.refused = saved_nothing(c)
+            if size is not None:
+                self.sized[w.key, size] = w
+            if not w.refused:
+                self.writes[w.key].append(w)
+            if fact:
+                self.facts[fact] = w
+                w.acked = c["t"] if c["out"]["state"] == "acknowledged" else None
+                if "expected" in c and not self.shaken_any(c):
+                    w.must = set(c["expected"][name])
+        return batch
 
     def shaken_any(self, c: Entry) -> bool:
         return any(
@@ -181,17 +222,15 @@ class Checker:
         w = self.facts.get(v[0])
         if w:
             if (w.key, w.size) != (key, v[1]):
-                self.bad("P2 phantom", f"{c['n']} at {c['t']} shows {w} as {key} of {v[1]} B", v[0])
+                self.bad("phantom", f"{c['n']} at {c['t']} shows {w} as {key} of {v[1]} B", v[0])
             return w
         first = self.sized.get((key, v[1]))
         if not first or first.t0 > c["t"]:
-            self.bad(
-                "P2 phantom", f"{c['n']} at {c['t']} shows {key} {v}, which nobody saved", v[0]
-            )
+            self.bad("phantom", f"{c['n']} at {c['t']} shows {key} {v}, which nobody saved", v[0])
             return None
         if first.refused:
             self.bad(
-                "P99/P101 refused save shows",
+                "refused save shows",
                 f"{c['n']} at {c['t']} shows {first}, which exited with {first.call['rc']}: {first.call['err']}",
                 v[0],
             )
@@ -209,7 +248,7 @@ class Checker:
             )
             if not asked and not (reseated and self.seatings[v[3]]):
                 self.bad(
-                    "P67 saved again",
+                    "saved again",
                     f"{c['n']} at {c['t']} shows {v}, a copy of {first} that nobody asked for",
                     v[0],
                 )
@@ -236,9 +275,13 @@ class Checker:
 
     def explained(self, p: Write, present: Collection[str], t: float) -> bool:
         """Whether a chain of writes that may have replaced it ends in a delete or a value that shows."""
+        if p.deleted_by <= t:
+            return True
         seen, todo = {p}, [p]
         while todo:
             for w in self.replacers(todo.pop(), t):
+                if w.size is None:
+                    p.deleted_by = t
                 if w.size is None or w.fact in present:
                     return True
                 if w not in seen:
@@ -310,7 +353,7 @@ class Checker:
         everything = [w for w in self.facts.values() if w.acked]
         waited, firsts, born = {}, Counter(), {e["n"]: e["t"] for e in self.of["phone"]}
         for c in sorted(
-            self.views + self.calls["put"] + self.calls["delete"] + self.calls["wait"],
+            self.views + self.saves + self.calls["wait"],
             key=lambda c: c["t"],
         ):
             n = c["n"]
@@ -323,8 +366,8 @@ class Checker:
                     waited[n] = (c, waited.get(n, (0, 0, None))[2], None)
                 continue
             if c["a"][0] != "list":
-                if c["rc"] == 0:
-                    mine[n][(w := self.facts[c["out"]["fact"][:12]]).key].append(w)
+                for fact in facts_of(c):
+                    mine[n][(w := self.facts[fact[:12]]).key].append(w)
                     if c["out"]["state"] == "acknowledged":
                         known[n][w.key].add(w)
                 continue
@@ -344,23 +387,22 @@ class Checker:
                     if v[0] in old and v[2] != "a" and before["t"] > wait["t0"] - 0.5
                 ):
                     self.bad(
-                        "P96 wait",
+                        "wait",
                         f"`wait` on {n} exited with 0 at {wait['t']}, and {self.facts.get(v[0])} is still {v[2]}",
                     )
             waited[n] = (None, None, c)
-            self.check_owed("P20 view went back", c, known[n])
-            if "calm" in c or (
-                n in recovered and c["t"] > recovered[n] and c["t"] < recovered[n] + 2
-            ):
+            self.check_owed("view went back", c, known[n])
+            if "calm" in c or "heir" in c or (n in recovered and 0 < c["t"] - recovered[n] < 2):
+                since = c["t0"] if "heir" in c else recovered.get(n)
                 owed = defaultdict(list)
                 for w in everything:
                     if (
                         w.acked < c["t0"]
                         if "calm" in c
-                        else (w.n != n and w.t1 < recovered[n] and not w.original)
+                        else (w.n != n and w.t1 < since and not w.original)
                     ):
                         owed[w.key].append(w)
-                self.check_owed("P1 lost" if "calm" in c else "P4 recovery", c, owed)
+                self.check_owed("lost" if "calm" in c else "recovery", c, owed)
             if (
                 firsts[n, c["ctx"]] < 3
             ):  # A new device shows nothing, or all that was acknowledged before it was made.
@@ -369,7 +411,7 @@ class Checker:
                 for w in everything:
                     if w.acked < born[n]:
                         owed[w.key].append(w)
-                self.check_owed("P15 new device lacks data", c, owed)
+                self.check_owed("new device lacks data", c, owed)
 
             def in_view(key: Key, c: Entry = c) -> bool:
                 return key[:2] == (c["I"], c["ctx"]) and key[2].startswith(c["prefix"])
@@ -377,7 +419,7 @@ class Checker:
             for key in filter(in_view, mine[n]) if c["scope"] != "settled" else ():
                 present = {v[0]: v for v in c["out"].get(key[2], [])}
                 for w in mine[n][key][-6:]:
-                    if w.t1 > c["t0"] or self.faulted(n, self.HARMS, self.last_calm(w.t0), c["t"]):
+                    if w.t1 > c["t0"] or self.faulted(n, HARMS, self.last_calm(w.t0), c["t"]):
                         continue
                     if c["scope"] == "history":
                         if (
@@ -385,19 +427,13 @@ class Checker:
                             and w.fact not in present
                             and not self.may_be_dropped(w, c)
                         ):
-                            self.bad(
-                                "P12 own save", f"{n}'s history at {c['t']} lacks its {w}", w.fact
-                            )
+                            self.bad("own save", f"{n}'s history at {c['t']} lacks its {w}", w.fact)
                     elif not self.shaken(n, w.t0, c["t"]):
                         rekeyed = any(
                             k["n"] == n and self.last_calm(w.t0) < k["t"] < c["t"]
                             for k in self.calls["replace-key"]
                         )
-                        rule = (
-                            "P25 own save is an orphan after replace-key"
-                            if rekeyed
-                            else "P12 own save"
-                        )
+                        rule = "own save is an orphan after replace-key" if rekeyed else "own save"
                         if (
                             w.size is not None
                             and w.fact not in present
@@ -418,23 +454,21 @@ class Checker:
             for name, versions in c["out"].items():
                 key = (c["I"], c["ctx"], name)
                 if len({v[0] for v in versions}) < len(versions):
-                    self.bad(
-                        "P2 phantom", f"{n} at {c['t']} lists a version of {key} twice", (n, key)
-                    )
+                    self.bad("phantom", f"{n} at {c['t']} lists a version of {key} twice", (n, key))
                 for v in versions:
                     if w := self.facts.get(v[0]):
                         if v[2] == "a":
                             known[n][key].add(w)
                         elif c["scope"] == "settled":
                             self.bad(
-                                "P98 settled",
+                                "settled",
                                 f"{n}'s settled view at {c['t']} has {w} as {v[2]}",
                                 v[0],
                             )
                         if c["scope"] != "history" and v[2] != "o":
                             for fact in w.must & {x[0] for x in versions}:
                                 self.bad(
-                                    "P22 replaced value shows",
+                                    "replaced value shows",
                                     f"{n} at {c['t']} shows both {w} and {self.facts.get(fact)}, which it replaced",
                                     fact,
                                 )
@@ -445,7 +479,7 @@ class Checker:
                     now = {v[0] for v in c["out"].get(key[2], [])}
                     for fact in now & left[n][key]:
                         self.bad(
-                            "P20 view went back",
+                            "view went back",
                             f"{self.facts.get(fact)} came back on {n} at {c['t']}",
                             fact,
                         )
@@ -454,7 +488,7 @@ class Checker:
         calm: dict[object, tuple[str, Entry]] = {}
         for c in (c for c in self.calls["list"] if "calm" in c):
             if c["rc"]:
-                self.bad("P21 busy in a calm", f"{c['n']} at {c['t']}: {c['err']}")
+                self.bad("busy in a calm", f"{c['n']} at {c['t']}: {c['err']}")
                 continue
             shown = {
                 k: vs
@@ -466,7 +500,7 @@ class Checker:
             )
             for name in sorted(k for k in {*shown, *theirs} if shown.get(k) != theirs.get(k))[:1]:
                 self.bad(
-                    "P2 replicas differ",
+                    "replicas differ",
                     f"{c['scope']} {c['ctx']}/{name} at {c['t']}: {other} {str(theirs.get(name))[:300]}, {c['n']} {str(shown.get(name))[:300]}",
                 )
             own = [
@@ -493,14 +527,12 @@ class Checker:
                         continue
                     if not (w.fact not in states and own["lost_facts"]):
                         self.bad(
-                            "P17 unreported loss",
+                            "unreported loss",
                             f"in the calm at {c['t']}, {w} is {states.get(w.fact)}, and its phone reports {own['lost_facts']} lost",
                             (w.n, since),
                         )
             if any(v[4] for vs in c["out"].values() for v in vs):
-                self.bad(
-                    "P118 outdated in a calm", f"{c['n']} at {c['t']} says may_be_outdated", c["n"]
-                )
+                self.bad("outdated in a calm", f"{c['n']} at {c['t']} says may_be_outdated", c["n"])
 
     def check_bytes(self) -> None:
         for c in self.calls["get"]:
@@ -508,16 +540,16 @@ class Checker:
                 value_of(c["I"], c["ctx"], c["key"], c["out"]["version"][1])
             ):
                 self.bad(
-                    "P24 wrong bytes", f"{c['n']} at {c['t']} read {c['key']} {c['out']['version']}"
+                    "wrong bytes", f"{c['n']} at {c['t']} read {c['key']} {c['out']['version']}"
                 )
-        for c in (c for c in self.calls["export"] if c["rc"] == 0):
+        for c in (c for c in self.calls["export"] if c["rc"] == 0 and "draft" not in c):
             files = [[c["prefix"] + k, *v] for k, v in c["out"]["files"].items()]
             files += c["out"]["aside"]
             self.counts["exported"] += len(files)
             for name, size, sum_ in files:
                 if sum_ != digest(value_of(c["I"], c["ctx"], name, size)):
                     self.bad(
-                        "P24 wrong bytes",
+                        "wrong bytes",
                         f"{c['n']} at {c['t']} exported {name} of {size} B wrongly",
                     )
             view = [
@@ -530,7 +562,25 @@ class Checker:
             if sorted([k, v[1]] for k, vs in view["out"].items() for v in vs) != sorted(
                 f[:2] for f in files
             ):
-                self.bad("P104 export", f"{c['n']}'s export at {c['t']} differs from its listing")
+                self.bad("export", f"{c['n']}'s export at {c['t']} differs from its listing")
+
+    def last_cut(self, n: str, t: float) -> Entry | None:
+        cuts = [f for f in self.faults[n] if f["kind"] in ("cut", "mend") and f["t"] < t]
+        return cuts[-1] if cuts and cuts[-1]["kind"] == "cut" else None
+
+    def was_cut_off(self, n: str, t0: float, t1: float) -> bool:
+        """From every relay, for all of that time."""
+        cut = self.last_cut(n, t1)
+        return bool(
+            cut and cut["all"] and cut["mode"] in CLOSED_WIRES and cut["t"] + CUT_LAG_S < t0
+        )
+
+    def was_in_reach(self, n: str, t0: float, t1: float) -> bool:
+        return any(
+            "listen" in self.has or not self.was_cut_off(n, max(a, t0), min(b, t1))
+            for a, b, _ in self.online[n]
+            if a < t1 and b > t0
+        )
 
     def check_claims(self) -> None:
         holders: defaultdict[str, set[str]] = defaultdict(set)
@@ -538,27 +588,23 @@ class Checker:
             holders[c["of"]] |= {c["n"]} if c["role"] == "guardian" else set()
         for w in (w for w in self.facts.values() if w.acked):
             self.counts["acknowledged"] += 1
-            if (
-                w.acked - w.t0 < 3
-                and (
-                    awake := sum(
-                        any(a < w.acked and b > w.t0 for a, b, _ in self.online[g])
-                        for g in holders[w.key[0]]
-                    )
-                )
-                < 3
-            ):
+            if (awake := sum(self.was_in_reach(g, w.t0, w.acked) for g in holders[w.key[0]])) < 3:
                 self.bad(
-                    "P11 acknowledged early",
+                    "acknowledged early",
                     f"{w} was acknowledged at {w.acked}, when {awake} guardians had been online since",
                 )
         wins: Counter[tuple[str, float, frozenset[str]]] = Counter()
-        for c in self.calls["put"] + self.calls["delete"]:
+        for c in self.saves:
+            if NO_LOGS in c["err"] and (
+                sum(f["kind"] in HARMS and f["t"] < c["t"] for f in self.faults[c["n"]])
+                < LOGS_SPENT_HARMS
+            ):
+                self.bad("logs spent too soon", f"{c['n']} at {c['t']}", c["n"])
             if "had" in c and not c["served"] and not self.shaken_keys(c):
                 same = set(c["had"]) == set(c["named"])
                 if (c["rc"] == 7 and same) or (c["rc"] == 0 and not same):
                     self.bad(
-                        "P99 conflict",
+                        "conflict",
                         f"{c['n']} at {c['t']} named {c['named']}, had {c['had']}, and exited with {c['rc']}",
                     )
             if c.get("named") and c["rc"] == 0 and not self.shaken_any(c):
@@ -572,11 +618,11 @@ class Checker:
                 )
             ):
                 self.bad(
-                    "P50 full too soon", f"{c['n']} at {c['t']}, {c['size']} B: {c['err']}", c["n"]
+                    "full too soon", f"{c['n']} at {c['t']}, {c['size']} B: {c['err']}", c["n"]
                 )
         for (n, _, named), count in wins.items():
             if count > 1:
-                self.bad("P99 conflict", f"{count} edits of {set(named)} won on {n}")
+                self.bad("conflict", f"{count} edits of {set(named)} won on {n}")
         for c in (c for c in self.calls["health"] if c["rc"] == 0):
             out = c["out"]
             recent = sum(
@@ -592,12 +638,12 @@ class Checker:
                 and min(recent, len(out["guardians"]) - failed) < out["threshold"]
             ):
                 self.bad(
-                    "P43 health",
+                    "health",
                     f"{c['n']} at {c['t']} says recoverable with {recent} guardians online in 3 days and {failed} failed",
                 )
             if "calm" in c and not out["recoverable"]:
                 self.bad(
-                    "P43 health",
+                    "health",
                     f"{c['n']} at {c['t']} says {out} in a calm, three rounds after --check",
                     c["n"],
                 )
@@ -613,7 +659,7 @@ class Checker:
                     and "quota" not in self.has
                 ):
                     self.bad(
-                        "P65 not revoked",
+                        "not revoked",
                         f"{e['n']} at {e['t']} sees {g} as {seen[g]}, which its owner removed after {since}",
                         (e["I"], g, since),
                     )
@@ -624,7 +670,7 @@ class Checker:
                     and max(took, default=0) < since
                 ):
                     self.bad(
-                        "P26/P44 not told",
+                        "not told",
                         f"{e['n']} at {e['t']} sees {g} as {seen[g]}, which is {why} since {since}",
                         (e["I"], g, since),
                     )
@@ -637,10 +683,18 @@ class Checker:
         good = [c for c in self.calls["sync"] if c["rc"] == 0 and c["out"]["got"]]
         self.counts["syncs_ok"] = len(good)
 
-        def cuts(c: Entry) -> list[Entry]:
-            return [
-                f for f in self.faults[c["n"]] if f["kind"] in ("cut", "mend") and f["t"] < c["t"]
-            ][-1:]
+        def share_a_mailbox(gave: Entry, got: Entry, since: float) -> bool:
+            """Both were level with one whose disks were not harmed, whatever else befell it."""
+            common = set(gave["out"]["level"]) & set(got["out"]["level"])
+            sound = {n for n in common if not self.faulted(n, HARMS, since, got["t"])}
+            has_aged = any(since < e["t"] < got["t"] for e in self.of["days"])
+            return bool(sound) and not has_aged and ("cell" not in self.has or sound == common)
+
+        def is_clean(c: Entry) -> bool:
+            return not (
+                self.last_cut(c["n"], c["t"])
+                or self.faulted(c["n"], ("cut", "mend"), c["t0"], c["t"])
+            )
 
         strict = [e["t"] for e in self.of["program"] if e["version"] >= FIRST_WITH_STRICT_SYNC]
         for c in self.calls["sync"]:
@@ -649,7 +703,7 @@ class Checker:
                 and c["out"]
                 and (c["rc"] == 0) != c["out"]["caught_up"]
             ):
-                self.bad("P94 sync", f"{c['n']} at {c['t']} exited with {c['rc']} and {c['out']}")
+                self.bad("sync", f"{c['n']} at {c['t']} exited with {c['rc']} and {c['out']}")
             if (
                 "listen" in self.has
                 and "8s" in c["a"]
@@ -658,45 +712,31 @@ class Checker:
                 and not {"tight"} & self.has
             ):
                 self.bad(
-                    "P94 sync with no relay never ends",
+                    "sync with no relay never ends",
                     f"{c['n']} at {c['t']} got {c['out']['got']} B in 8 s: {c['err']}",
                     "once",
                 )
             if c["rc"] == 6 and not {"quota", "forget"} & self.has:
                 self.bad(
-                    "P94 sync", f"{c['n']} at {c['t']} said full with no limit: {c['err']}", c["n"]
+                    "sync", f"{c['n']} at {c['t']} said full with no limit: {c['err']}", c["n"]
                 )
         for c in good if "listen" not in self.has else ():
-            if any(
-                f["kind"] == "cut"
-                and f["all"]
-                and f["mode"] in ("refuse", "hole")
-                and f["t"] + 0.05 < c["t0"]
-                for f in cuts(c)
-            ):
+            if self.was_cut_off(c["n"], c["t0"], c["t"]):
                 self.bad(
-                    "P117 caught up", f"{c['n']} at {c['t']} caught up while it was cut off", c["n"]
+                    "caught up", f"{c['n']} at {c['t']} caught up while it was cut off", c["n"]
                 )
         if {"quota", "forget"} & self.has:
             return
-        clean = [
-            c
-            for c in good
-            if c["I"]
-            and not c["served"]
-            and not any(f["kind"] == "cut" for f in cuts(c))
-            and not self.faulted(c["n"], ("cut", "mend"), c["t0"], c["t"])
-        ]
         by_node = defaultdict(list)
-        for c in clean:
-            by_node[c["n"]].append(c)
+        for c in good:
+            if c["I"] and not c["served"]:
+                by_node[c["n"]].append(c)
         for v in (v for v in self.views if v["scope"] == "history"):
             got = next((c for c in reversed(by_node[v["n"]]) if c["t"] < v["t0"]), None)
             since = self.last_calm(v["t0"])
             if (
                 not got
                 or got["t0"] < since
-                or any(since < t < got["t"] for t in relays)
                 or self.shaken(v["n"], v["t0"], v["t"])
                 or not self.is_seated(v)
             ):
@@ -709,6 +749,12 @@ class Checker:
                     and n != v["n"]
                     and not self.shaken(n, v["t0"], v["t"])
                     and self.is_seated(gave)
+                    and (
+                        share_a_mailbox(gave, got, since)
+                        or is_clean(gave)
+                        and is_clean(got)
+                        and not any(since < t < got["t"] for t in relays)
+                    )
                 ):
                     for key in (
                         k
@@ -729,7 +775,7 @@ class Checker:
                                     x[0] for x in v["out"].get(key[2], [])
                                 ] and not self.may_be_dropped(w, v):
                                     self.bad(
-                                        "P117 caught up",
+                                        "caught up",
                                         f"{n} caught up at {gave['t']} and {v['n']} at {got['t']}, whose history at {v['t']} lacks {w}",
                                         (v["n"], got["t"]),
                                     )
@@ -751,41 +797,41 @@ class Checker:
         for c in (c for c in self.calls["chain"] if c["rc"] == 0):
             for prior, proposal in c["out"]:
                 if commits.setdefault((c["of"], prior), proposal) != proposal:
-                    self.bad("P3 two commits", f"on {prior} of {c['of']}")
+                    self.bad("two commits", f"on {prior} of {c['of']}")
         self.counts["commits"] = len(commits)
         for c in (c for c in self.calls["status"] if c["rc"] == 0):
             for j in filter(None, [c["out"]["own"], *c["out"]["held"]]):
                 if j["phase"] == "halted" or any(
                     m[2] in ("lied", "bad_share") for m in j["members"]
                 ):
-                    self.bad("P35 honest phones accused", f"{c['n']} at {c['t']}: {j}", j["I"])
+                    self.bad("honest phones accused", f"{c['n']} at {c['t']}: {j}", j["I"])
                 for m in j["members"]:
                     causes = {
                         "seat_lost": ("old_home",),
-                        "data_lost": self.HARMS,
-                        "catching_up": self.HARMS,
+                        "data_lost": HARMS,
+                        "catching_up": HARMS,
                     }.get(m[2])
                     if causes and not self.faulted(m[0], causes, 0, c["t"]):
                         self.bad(
-                            "P44 wrong trouble",
+                            "wrong trouble",
                             f"{c['n']} at {c['t']} sees {m[0]} as {m[2]} in {j['I']} with no cause",
                             (m[0], m[2]),
                         )
                     if m[2] == "revoked" and not any(t < c["t"] for t in self.seatings[m[0]]):
                         self.bad(
-                            "P44 wrong trouble",
+                            "wrong trouble",
                             f"{c['n']} at {c['t']} sees {m[0]} as revoked with no cause",
                             (m[0], m[2]),
                         )
                 if j["phase"] == "seat_lost" and not self.faulted(c["n"], ("old_home",), 0, c["t"]):
                     self.bad(
-                        "P17 seat lost",
+                        "seat lost",
                         f"{c['n']} at {c['t']} lost its seat in {j['I']} with its vault untouched",
                         c["n"],
                     )
-                if j["lost_facts"] and not self.faulted(c["n"], self.HARMS, 0, c["t"]):
+                if j["lost_facts"] and not self.faulted(c["n"], HARMS, 0, c["t"]):
                     self.bad(
-                        "P12 own save",
+                        "own save",
                         f"{c['n']} at {c['t']} reports {j['lost_facts']} lost facts with its disk unharmed",
                         c["n"],
                     )
@@ -801,7 +847,7 @@ class Checker:
                     for a in self.calls["accept"]
                 ):
                     self.bad(
-                        "P13 receipt",
+                        "receipt",
                         f"{c['n']} at {c['t']} is active in {j['I']} with {j['facts']} facts, having vouched for {count} by {t}",
                         (c["n"], j["I"]),
                     )
@@ -812,7 +858,7 @@ class Checker:
                     continue
                 if j["epoch"] < epochs.get((c["n"], j["I"]), (0, 0))[0]:
                     self.bad(
-                        "P20 epoch went back",
+                        "epoch went back",
                         f"{c['n']} ({j['phase']}) at {c['t']} shows epoch {j['epoch']} of {j['I']} after {epochs[c['n'], j['I']]}",
                         (c["n"], j["I"]),
                     )
@@ -822,7 +868,7 @@ class Checker:
                 roster = [j["threshold"], [m[:2] for m in j["members"]]]
                 if j["members"] and rosters.setdefault((j["I"], j["epoch"]), roster) != roster:
                     self.bad(
-                        "P2 replicas differ",
+                        "replicas differ",
                         f"{c['n']} at {c['t']} has another roster in epoch {j['epoch']} of {j['I']}",
                     )
         for c in (
@@ -841,7 +887,7 @@ class Checker:
                 )
                 if states.get(name, x["state"]) != x["state"]:
                     self.bad(
-                        "P32 operation changed",
+                        "operation changed",
                         f"{name} was {states[name]}, and is {x['state']} at {c['t']}",
                         name,
                     )
@@ -856,7 +902,7 @@ class Checker:
                     and done.setdefault(x["prior"], name[::2]) != name[::2]
                 ):
                     self.bad(
-                        "P3 two commits",
+                        "two commits",
                         f"{name} and {done[x['prior']]} are both done on {x['prior'][:12]}",
                     )
         asked = {c["n"]: c for c in self.calls["recover"] if "generation" in c}
@@ -871,7 +917,7 @@ class Checker:
         winners = Counter((e["I"], generation(e)) for e in self.of["recovered"])
         for name, count in winners.items():
             if count > 1:
-                self.bad("P28 two recoveries won", str(name))
+                self.bad("two recoveries won", str(name))
         for n, request in asked.items():
 
             def yeses(t: float, n: str = n) -> set[str]:
@@ -894,7 +940,7 @@ class Checker:
                 and not self.of["stall"]
             ):
                 self.bad(
-                    "P38 partial recovery",
+                    "partial recovery",
                     f"{n} read at {first['t']} with the yeses of {yeses(first['t'])}",
                 )
         for e in self.of[
@@ -916,7 +962,7 @@ class Checker:
                 for w in self.facts.values():
                     if w.n == old and e["t"] < w.t0 and w.t1 < back and w.acked and not w.original:
                         self.bad(
-                            "P63 removed device",
+                            "removed device",
                             f"{w} was acknowledged after {e['n']} recovered at {e['t']}",
                         )
                 for v in (v for v in self.views if v["n"] == old and e["t"] < v["t"] < back):
@@ -926,7 +972,7 @@ class Checker:
                         for x in vs
                     ):
                         self.bad(
-                            "P63 removed device",
+                            "removed device",
                             f"{old} at {v['t']} reads what {e['n']} wrote after recovering",
                             old,
                         )
@@ -936,31 +982,33 @@ class Checker:
             where = f"`{' '.join(c['a'][:2])[:30]}` on {c['n']} at {c['t']}"
             since = self.last_calm(c["t0"])
             if c["err"] == "hung":
-                self.bad("P85 hang", f"{where} did not end in 75 s")
+                self.bad("hang", f"{where} did not end in 75 s")
             elif c["rc"] is not None and (
                 c["rc"] not in range(9 if may_save(c) else 8)
                 or c["rc"] == 2
                 and c["a"][0] in ("put", "get", "list", "delete", "sync", "status")
             ):
-                self.bad(
-                    "P83 exit code", f"{where} gave {c['rc']}: {c['err']}", (c["a"][0], c["rc"])
-                )
+                self.bad("exit code", f"{where} gave {c['rc']}: {c['err']}", (c["a"][0], c["rc"]))
             elif c["rc"] and '{"error":{"kind"' not in c["err"]:
-                self.bad("P84 error format", f"{where}: {c['err']}", c["a"][0])
+                self.bad("error format", f"{where}: {c['err']}", c["a"][0])
             elif (
                 c["rc"] in (1, 8)
-                and not self.faulted(
-                    c["n"], ("disk_full", "flip", "tear", "old_home"), since, c["t"]
+                and not claim_checks.is_unanswered_look_up(self, c)
+                and not (
+                    c["a"][0] != "keys"  # It uses no phone's disk.
+                    and self.faulted(
+                        c["n"], ("disk_full", "flip", "tear", "old_home"), since, c["t"]
+                    )
                 )
                 and not re.search("orphan|lost data folder|removed", c["err"])
             ):
                 self.bad(
-                    "P83 failed with no fault", f"{where}: {c['err']}", re.sub(r"\d+", "", c["err"])
+                    "failed with no fault", f"{where}: {c['err']}", re.sub(r"\d+", "", c["err"])
                 )
             elif c["rc"] == 3 and "no longer holds" in c["err"] and not c["served"]:
-                self.bad("P24 listed value is unreadable", f"{where}: {c['err']}", c["n"])
+                self.bad("listed value is unreadable", f"{where}: {c['err']}", c["n"])
             elif c["rc"] and c.get("must"):
-                self.bad("P83 failed in a calm", f"{where}: {c['err']}")
+                self.bad("failed in a calm", f"{where}: {c['err']}")
         for e in self.of["died"]:
             if not self.faulted(e["n"], ("disk_full",), self.last_calm(e["t"]), e["t"]):
                 self.bad("crash", f"{e['n']} had exited with {e['rc']} by {e['t']}")
@@ -968,12 +1016,10 @@ class Checker:
             kind = "relay" if e["n"].startswith("relay") else "phone"
             self.counts[kind + "_mib"] = max(self.counts[kind + "_mib"], e["mib"])
             if e["mib"] > (RELAY_MIB_MAX if kind == "relay" else PHONE_MIB_MAX):
-                self.bad("P45 memory", f"{e['n']} had used {e['mib']} MiB by {e['t']}", e["n"])
+                self.bad("memory", f"{e['n']} had used {e['mib']} MiB by {e['t']}", e["n"])
         for e in self.of["deletion"]:
             if any((phase == "deleted") != e["due"] for phase in e["phases"]):
-                self.bad(
-                    "P80 deletion", f"{e['I']} on day {e['day']}, due: {e['due']}: {e['phases']}"
-                )
+                self.bad("deletion", f"{e['I']} on day {e['day']}, due: {e['due']}: {e['phases']}")
         for e in self.of["stall"]:
             self.bad(e.get("rule", "stall"), f"at {e['t']}: {e['what']}")
         for e in self.of["panic"]:
@@ -993,6 +1039,7 @@ class Checker:
             self.check_conduct,
         ):
             check()
+        claim_checks.check(self)
         for rule, text in scene_checks.violations(self.of, self.calls):
             self.bad(rule, text)
         self.counts.update(
@@ -1003,5 +1050,11 @@ class Checker:
             days=self.events[-1]["day"],
             recoveries=len(self.of["recovered"]),
             restored=len(self.of["restored"]),
+            spoiled_objects=len(self.faults["relays"]),
+            made_whole=len(self.of["whole"]),
+            partition_moves=sum(e["a"][0] == "move" and e["rc"] == 0 for e in self.of["service"]),
+            service_restores=sum(
+                e["a"][0] == "restore" and e["rc"] == 0 for e in self.of["service"]
+            ),
         )
         return list(self.found.values())

@@ -3,11 +3,21 @@
 from __future__ import annotations
 
 import hashlib
-from typing import Any
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from threading import Event
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from .world import World
 
 Entry = dict[str, Any]
 # An identity's name, a context and a key.
 Key = tuple[str, str, str]
+# Each changes a record, and names the rule that must notice.
+Lies = list[tuple[str, Callable[[list[Entry]], object]]]
 
 # Each feature, and the share of seeds that have it.
 FEATURES = {
@@ -48,10 +58,20 @@ FEATURES = {
     "cancel": 0.5,
     "cell": 0,
     "archive": 0.3,
+    "apply": 0.8,
+    "changes": 0.8,
+    "look_ups": 0.6,
+    "two_left": 0.4,
+    "two_cells": 0,
+    "sites": 0,
+    "bucket": 0,
 }
 # Each is played only when asked for. story.py names their scripts.
-SCENES = ("phases", "consent", "turns", "regret", "slow")
+SCENES = ("phases", "consent", "turns", "regret", "slow", "outages", "blackouts", "drafts")
 PHASES = ("draft", "invited", "recovering", "catching_up", "active", "seat_lost", "removed")
+HARMS = ("wipe", "old_data", "old_home", "flip", "tear")
+SITES, PARTITIONS = 3, 1024
+DAY_S = 86400
 PUT_BACKS = ("old_data", "old_home")
 # An archive's batches interleave in these. Some names are the start of others, and one is very long.
 FOLDERS = ("a", "ab", "ab/c", "photos/2026", "photos/2027", "é ü", "/".join(["deep" * 50] * 4))
@@ -66,7 +86,8 @@ STALLS_MAX = 3
 FIRST_TO_NAME_WRITES = [0, 6, 0]
 # Before it, `sync` could exit with 0 and say that it had not caught up.
 FIRST_WITH_STRICT_SYNC = [0, 6, 0]
-PHONE_MIB_MAX, RELAY_MIB_MAX = 96, 256
+PATIENCE_S = 120
+PHONE_MIB_MAX, RELAY_MIB_MAX = 64, 256
 
 
 def value_of(owner: str, context: str, key: str, size: int) -> bytes:
@@ -76,6 +97,34 @@ def value_of(owner: str, context: str, key: str, size: int) -> bytes:
 
 def digest(data: bytes) -> str:
     return hashlib.sha1(data).hexdigest()[:12]
+
+
+@contextmanager
+def repeating(step: Callable[[], None]) -> Iterator[None]:
+    over = Event()
+
+    def repeat() -> None:
+        while not over.is_set():
+            step()
+
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            over.set()
+        running.result()
+
+
+def until(w: World, what: str, look: Callable[[], Any]) -> Any:
+    """Gives the first answer that is not empty."""
+    end = w.now() + PATIENCE_S
+    while not (answer := look()):
+        if w.now() > end:
+            w.note("stall", what=f"it never came that {what}")
+            raise Stop
+        time.sleep(0.1)
+    return answer
 
 
 class Stop(Exception):

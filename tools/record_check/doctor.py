@@ -7,14 +7,16 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from .checker import Checker
-from .common import PHONE_MIB_MAX, Entry
+from .claim_lies import claim_lies
+from .common import PHONE_MIB_MAX, Entry, Lies
 from .scene_checks import claims
 
-Lies = list[tuple[str, Callable[[list[Entry]], object]]]
 
+def doctor(events: list[Entry], only: list[str]) -> list[str]:
+    """Plants one lie at a time in a record, and returns those that the checker missed.
 
-def doctor(events: list[Entry]) -> list[str]:
-    """Plants one lie at a time in a record, and returns those that the checker missed."""
+    `only` names the rules to try, unless it is empty.
+    """
     base = {text.split(":")[0] for text in Checker(events).run()}
 
     def calls(es: list[Entry], word: str, test: Callable[[Entry], object] = bool) -> list[Entry]:
@@ -48,52 +50,48 @@ def doctor(events: list[Entry]) -> list[str]:
         max(views[-1]["out"].values(), key=len).reverse()
 
     lies: Lies = [
-        ("P4 recovery", lambda es: last(es, "history")["out"].clear()),
-        ("P4 recovery", lambda es: last(es, "settled")["out"].clear()),
-        ("P1 lost", lambda es: late(es, "settled")["out"].clear()),
+        ("recovery", lambda es: last(es, "history")["out"].clear()),
+        ("recovery", lambda es: last(es, "settled")["out"].clear()),
+        ("lost", lambda es: late(es, "settled")["out"].clear()),
         (
-            "P20 view went back",
+            "view went back",
             lambda es: [
                 v.__setitem__(2, "p") for vs in late(es, "history")["out"].values() for v in vs
             ],
         ),
-        ("P2 replicas differ", reorder),
+        ("replicas differ", reorder),
         (
-            "P2 phantom",
+            "phantom",
             lambda es: late(es, "settled")["out"].update(zzz=[["f" * 12, 1, "a", "a1", 0]]),
         ),
-        ("P24 wrong bytes", lambda es: calls(es, "get")[-1]["out"].update(sum="0")),
+        ("wrong bytes", lambda es: calls(es, "get")[-1]["out"].update(sum="0")),
         (
-            "P3 two commits",
+            "two commits",
             lambda es: calls(es, "chain", lambda c: c["out"])[-1]["out"][0].__setitem__(1, "0"),
         ),
         (
-            "P20 epoch went back",
-            lambda es: calls(es, "status", lambda c: c["out"]["own"] and c["out"]["own"]["epoch"])[
-                -1
-            ]["out"]["own"].update(epoch=0),
+            "epoch went back",
+            lambda es: again(es, owns(es, "active")[-1])["out"]["own"].update(epoch=-1),
         ),
         (
-            "P99 conflict",
-            lambda es: calls(es, "put", lambda c: c.get("had") and not c["served"])[0].update(
-                had=["1"]
-            ),
+            "conflict",
+            lambda es: calls(es, "put", lambda c: "had" in c)[0].update(had=["1"], served=False),
         ),
-        ("P99/P101 refused save shows", refuse),
-        ("P99/P101 refused save shows", lambda es: refuse(es, rc=1)),
-        ("P83 exit code", lambda es: calls(es, "get")[0].update(rc=8, out=None)),
+        ("refused save shows", refuse),
+        ("refused save shows", lambda es: refuse(es, rc=1)),
+        ("exit code", lambda es: calls(es, "get")[0].update(rc=8, out=None)),
         (
-            "P11 acknowledged early",
+            "acknowledged early",
             lambda es: calls(es, "put", lambda c: c["I"] == "A")[0]["out"].update(
                 state="acknowledged"
             ),
         ),
-        ("P38 partial recovery", lambda es: [c.pop("who", 0) for c in calls(es, "approve")]),
+        ("partial recovery", lambda es: [c.pop("who", 0) for c in calls(es, "approve")]),
         (
-            "P43 health",
+            "health",
             lambda es: calls(es, "health", lambda c: c["out"]["recoverable"])[-1].update(day=9999),
         ),
-        ("P45 memory", lambda es: next(e for e in es if e["e"] == "memory").update(mib=999)),
+        ("memory", lambda es: next(e for e in es if e["e"] == "memory").update(mib=999)),
     ]
 
     def again(es: list[Entry], c: Entry) -> Entry:
@@ -155,20 +153,21 @@ def doctor(events: list[Entry]) -> list[str]:
         cut = {"e": "fault", "kind": "cut", "all": True, "mode": "hole", "n": c["n"]}
         es.append(cut | {"t": c["t0"] - 0.1, "day": c["day"]})
 
-    lies += [("P117 caught up", cut_off)] * ("listen" not in events[0]["has"])
+    lies += [("caught up", cut_off)] * ("listen" not in events[0]["has"])
     lies += [
-        ("P67 saved again", copy_a_save),
-        ("P28 two recoveries won", lambda es: es.append(of(es, "recovered")[-1])),
+        ("saved again", copy_a_save),
+        ("two recoveries won", lambda es: es.append(of(es, "recovered")[-1])),
         (
-            "P20 chain went back",
+            "chain went back",
             lambda es: again(es, calls(es, "chain", lambda c: c["out"])[-1])["out"].pop(),
         ),
-        ("P20 draft again", lambda es: pose(es, "active", "draft")),
+        ("draft again", lambda es: pose(es, "active", "draft")),
         (
-            "P80 deleted early",
+            "deleted early",
             lambda es: owns(es, "active")[0]["out"]["own"].update(phase="deleted"),
         ),
     ]
+    lies += claim_lies(events[0]["has"])
     if of(events, "moved"):
         lies += [
             (
@@ -179,9 +178,9 @@ def doctor(events: list[Entry]) -> list[str]:
         ]
     by_feature: dict[str, Lies] = {
         "phases": [
-            ("P20 active after removal", lambda es: pose(es, "removed", "active")),
+            ("active after removal", lambda es: pose(es, "removed", "active")),
             (
-                "P20 view went back",
+                "view went back",
                 lambda es: again(
                     es,
                     calls(es, "list", lambda c: c["I"] == "traveller" and c["scope"] == "history")[
@@ -193,11 +192,11 @@ def doctor(events: list[Entry]) -> list[str]:
             ("not tried", lambda es: es.remove(of(es, "put_back")[-1])),
         ],
         "archive": [
-            ("P4 recovery", drop_archived_key),
+            ("recovery", drop_archived_key),
             ("listing", lambda es: (c := archive(es)).update(out=dict(reversed(c["out"].items())))),
             ("listing", lambda es: archive(es).update(prefix="ab/")),
             (
-                "P104 export",
+                "export",
                 lambda es: calls(es, "export", lambda c: c["prefix"] and c["out"]["files"])[-1][
                     "out"
                 ]["files"].popitem(),
@@ -208,20 +207,20 @@ def doctor(events: list[Entry]) -> list[str]:
             ("consent", lambda es: expected(es, "the deal is open").update(got=False)),
         ],
         "turns": [("one wake each", lambda es: expected(es, "pending facts").update(got=1))],
-        "regret": [("P80 deleted value shows", show_deleted)],
+        "regret": [("deleted value shows", show_deleted)],
         "upgrade": [
             ("upgrade", lambda es: expected(es, " shows")["got"][-1].clear()),
             ("upgrade", lambda es: expected(es, "what is restored")["got"].popitem()),
         ],
         "slow": [
-            ("P117 caught up in a rush", catch_up_early),
-            ("P11 acknowledged by too few", acknowledge_in_the_crowd),
-            ("P45 memory", swell_in_the_crowd),
+            ("caught up in a rush", catch_up_early),
+            ("acknowledged by too few", acknowledge_in_the_crowd),
+            ("memory", swell_in_the_crowd),
         ],
     }
     lies += [lie for feature in events[0]["has"] for lie in by_feature.get(feature, [])]
     missed = []
-    for rule, lie in lies:
+    for rule, lie in (it for it in lies if not only or it[0] in only):
         try:
             lie(lied := copy.deepcopy(events))
         except (LookupError, StopIteration):

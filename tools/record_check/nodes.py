@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import asyncio
 import base64
-import builtins
 import json
 import os
 import random
@@ -18,127 +16,32 @@ import threading
 import time
 import urllib.request
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from .callers import hold
 from .common import (
     FIRST_TO_NAME_WRITES,
+    SITES,
     Entry,
     Stop,
     digest,
 )
+from .wires import Gate, Wire
 
 if TYPE_CHECKING:
     from .world import World
 
 
 MEASURE_EVERY_S = 0.1
+LAYOUT = "layout.toml"
 
 
 def peak_mib(pid: int) -> int:
     """Of a child that has not been waited for, or 0 if it has ended."""
     peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     return int(peak[1]) >> 10 if peak else 0
-
-
-class Wire:
-    """One phone's path to one relay. Modes: open, refuse, hole, slow, or a number of bytes until it breaks."""
-
-    mode: str | int
-    delay_s = 0.0
-    ends: builtins.set[asyncio.StreamWriter]
-
-    def __init__(self, loop: asyncio.AbstractEventLoop, port: int) -> None:
-        self.loop, self.target, self.mode, self.ends = loop, port, "open", set()
-        self.server = asyncio.run_coroutine_threadsafe(
-            asyncio.start_server(self.carry, "127.0.0.1", 0), loop
-        ).result()
-        self.port = self.server.sockets[0].getsockname()[1]
-
-    def set(self, mode: str | int) -> None:
-        old, self.mode = self.mode, mode
-        if mode == "refuse" or old == "hole":
-            self.loop.call_soon_threadsafe(self.abort)
-
-    def abort(self) -> None:
-        for end in list(self.ends):
-            end.transport.abort()
-
-    async def carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        ends, left = [writer], [None]
-        try:
-            if self.mode != "refuse":
-                far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.target)
-                ends.append(far_writer)
-                self.ends.update(ends)
-                await asyncio.gather(
-                    self.pump(reader, far_writer, ends, left),
-                    self.pump(far_reader, writer, ends, left),
-                )
-        except OSError:
-            pass
-        for end in ends:
-            self.ends.discard(end)
-            end.transport.abort()
-
-    async def receive(self, reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
-        """Gives each piece, in order, once its delay is over."""
-        while data := await reader.read(1 << 16):
-            if self.delay_s:
-                break
-            yield data
-        else:
-            return
-        line: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
-
-        async def fill(data: bytes) -> None:
-            try:
-                while data:
-                    line.put_nowait((time.monotonic() + self.delay_s, data))
-                    data = await reader.read(1 << 16)
-            except OSError:
-                pass
-            line.put_nowait((0, b""))
-
-        filling = asyncio.create_task(fill(data))
-        while (piece := await line.get())[1]:
-            await asyncio.sleep(piece[0] - time.monotonic())
-            yield piece[1]
-        await filling
-
-    async def pump(
-        self,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-        ends: list[asyncio.StreamWriter],
-        left: list[Any],
-    ) -> None:
-        spoiled = False
-        try:
-            async for data in self.receive(reader):
-                mode = self.mode
-                if mode == "hole":
-                    spoiled = True
-                    continue
-                if spoiled or mode == "refuse":
-                    break
-                if mode == "slow":
-                    await asyncio.sleep(0.03)
-                if isinstance(mode, int):
-                    left[0] = (random.randint(1, mode) if left[0] is None else left[0]) - len(data)
-                    if left[0] < 0:
-                        writer.write(data[: left[0]])
-                        break
-                writer.write(data)
-                await writer.drain()
-            else:
-                writer.write_eof()
-                return
-        except (OSError, RuntimeError):
-            pass
-        for end in ends:
-            end.close()
 
 
 class OldAnswer(dict[str, Any]):
@@ -160,6 +63,11 @@ class Node:
         self.home = self.new_home()
         self.sockets: list[socket.socket] = []
         self.port = self.reserve_port()
+        self.callers: set[int] = set()  # The processes of the calls that are under way.
+
+    def has_socket(self, inode: int) -> bool:
+        process = self.process
+        return hold([*self.callers, *([process.pid] if process else [])], inode)
 
     def reserve_port(self) -> int:
         """It is bound but not listening, so nobody takes it while the node is down."""
@@ -269,8 +177,9 @@ class Node:
 
 
 class Relay(Node):
-    def __init__(self, w: World, name: str) -> None:
-        super().__init__(w, name)
+    def __init__(self, w: World, number: int) -> None:
+        super().__init__(w, f"relay{number}")
+        self.cell, self.site = divmod(number, SITES) if "cell" in w.has else (0, number)
         self.config = self.home / "relay.toml"
         self.home.mkdir()
         self.key, self.metrics_port = "", self.reserve_port()
@@ -281,6 +190,7 @@ class Relay(Node):
             + "disk_threads_max = 8\n" * (not self.w.is_old)
             + f'metrics = "127.0.0.1:{self.metrics_port}"\n' * ("slow" in self.w.has)
             + self.w.relay_limits
+            + f'[bucket]\nfolder = "{self.w.sites.bucket}"\n' * ("bucket" in self.w.has)
         )
 
     def metrics(self) -> dict[str, int]:
@@ -291,9 +201,11 @@ class Relay(Node):
 
     @staticmethod
     def set_up(w: World) -> list[Relay]:
-        """Separate relays, or the twins of a cell."""
-        count = 5 if "slow" in w.has else 3 if w.has & {"three", "cell"} else 2
-        relays = [Relay(w, f"relay{i}") for i in range(count)]
+        """Separate relays, or the twins of one or two cells."""
+        count = 5 if "slow" in w.has else 3 if "three" in w.has else 2
+        if "cell" in w.has:
+            count = SITES * (1 + ("two_cells" in w.has))
+        relays = [Relay(w, number) for number in range(count)]
         if "cell" in w.has:
             Relay.join(w, relays)
         for relay in relays:
@@ -307,14 +219,18 @@ class Relay(Node):
     @staticmethod
     def join(w: World, relays: list[Relay]) -> None:
         """Gives each the folder that `service init` makes for it."""
-        description = w.folder / "scratch" / "service" / "service.toml"
+        description = w.sites.description
         description.parent.mkdir(parents=True)
-        text = f"sites = {[relay.name for relay in relays]}\n"
+        text = f"sites = {[f'site{site}' for site in range(SITES)]}\n"
         for relay in relays:
+            inner = outer = relay.reserve_port()
+            if w.has & {"sites", "outages", "blackouts"}:
+                outer = Gate(w.loop, inner, relay.site, w.sites.site_of, w.sites.parted).port
             text += (
-                f'[[relays]]\nname = "{relay.name}"\nsite = "{relay.name}"\ncell = 0\n'
-                f'address = "127.0.0.1:{relay.reserve_port()}"\n[relays.settings]\n'
-                + relay.settings().replace("[limits]", "[relays.settings.limits]")
+                f'[[relays]]\nname = "{relay.name}"\nsite = "site{relay.site}"\n'
+                f'cell = {relay.cell}\naddress = "127.0.0.1:{outer}"\n[relays.settings]\n'
+                + relay.settings().replace("\n[", "\n[relays.settings.")
+                + f'[relays.settings.cells]\nlisten = "127.0.0.1:{inner}"\n'
             )
         description.write_text(text)
         subprocess.check_output([w.binary, "-q", "service", "init", "--config", description])
@@ -322,10 +238,22 @@ class Relay(Node):
             shutil.copytree(description.parent / relay.name, relay.home, dirs_exist_ok=True)
 
     def start(self) -> None:
-        if self.process and self.process.poll() is not None:
-            self.stop()
-        if not self.process:
-            self.spawn("relay", "--config", str(self.config), "--until-stdin-ends")
+        with self.lock:
+            if self.process and self.process.poll() is not None:
+                self.stop()
+            if not self.process:
+                self.spawn("relay", "--config", str(self.config), "--until-stdin-ends")
+
+    def back_up(self, kind: str) -> None:
+        """A twin's copy has the layout of its time."""
+        super().back_up(kind)
+        if "cell" in self.w.has:
+            shutil.copy(self.home / LAYOUT, self.backups[kind])
+
+    def harm(self, kind: str, r: random.Random) -> None:
+        super().harm(kind, r)
+        if "cell" in self.w.has and kind == "old_data":
+            shutil.copy(self.backups["data"] / LAYOUT, self.home)
 
 
 class Phone(Node):
@@ -347,7 +275,11 @@ class Phone(Node):
         self.removed_s = None
         self.out = False  # It has been, or is being, removed as a device.
         self.stale = False  # Its vault was put back, and it has no new seat as a device.
-        self.status, self.wires = None, [Wire(w.loop, relay.port) for relay in w.relays]
+        self.status, self.is_cut = None, False
+        self.tokens: list[str] = []  # What `changes` has given it.
+        self.wires: list[Wire] = [
+            Wire(w.loop, relay.port, partial(self.wire_of, i)) for i, relay in enumerate(w.relays)
+        ]
         self.pace = w.r.choice([1, 1, 1, 0.3, 0.08])
         self.init()
         self.key = self.call("status")["out"]["phone"]
@@ -355,15 +287,21 @@ class Phone(Node):
         w.note("phone", n=name, key=self.key)
         w.phones.append(self)
 
-    def init(self) -> None:
+    def wire_of(self, number: int, inode: int) -> Wire | None:
+        phones = (self, *self.w.phones, *self.w.extras) if inode else ()
+        return next((p.wires[number] for p in phones if p.has_socket(inode)), None)
+
+    def contacts(self) -> list[str]:
         addresses: dict[str, list[str]] = {}
         for relay, wire in zip(self.w.relays, self.wires):
             addresses.setdefault(relay.key, []).append(f"127.0.0.1:{wire.port}")
-        relays = [f"--relay={key}@{'+'.join(each)}" for key, each in addresses.items()]
+        return [f"--relay={key}@{'+'.join(each)}" for key, each in addresses.items()]
+
+    def init(self) -> None:
         if self.call(
             "init",
             self.name,
-            *relays,
+            *self.contacts(),
             *[f"--listen=127.0.0.1:{self.port}"] * ("listen" in self.w.has),
         )["rc"]:
             raise Stop("init failed")
@@ -430,6 +368,7 @@ class Phone(Node):
                     stderr=subprocess.PIPE,
                     env=env,
                 )
+            self.callers.add(child.pid)
             try:
                 end_s = time.monotonic() + (kill_s or 75)
                 if is_measured:
@@ -439,7 +378,7 @@ class Phone(Node):
                 lines = out.splitlines()
                 entry["out"] = (
                     json.loads(lines[-1], object_hook=OldAnswer if self.w.is_old else None)
-                    if lines and (not child.returncode or words[0] == "sync")
+                    if lines and (not child.returncode or words[0] in ("sync", "keys"))
                     else None
                 )
             except subprocess.TimeoutExpired:
@@ -451,6 +390,7 @@ class Phone(Node):
                     except OSError:
                         pass
                 entry.update(rc=None, out=None, err="killed" if kill_s else "hung")
+            self.callers.discard(child.pid)
             whole = entry["out"]
             if whole is not None:
                 entry["out"] = self.summarize(words, whole)
@@ -491,6 +431,7 @@ class Phone(Node):
                         m["trouble"],
                         m["needs_seat"],
                         m["receipted_facts"],
+                        (m["kid"] or "")[:12],
                     ]
                     for m in j["members"]
                 ]
@@ -532,11 +473,26 @@ class Phone(Node):
             return {
                 "caught_up": out["caught_up"],
                 "got": out["traffic"]["received_bytes"],
+                "sent": out["traffic"]["sent_bytes"],
+                "complete": out["complete_as_of"],
+                "level": [
+                    relay.name
+                    for relay in self.w.relays
+                    if any(contact.startswith(relay.key) for contact in out["level"] or ())
+                ],
                 "causes": [
                     [s["cause"], bool(s["peer"]), [self.w.by_journal.get(j) for j in s["journals"]]]
                     for s in out["shortfalls"] or ()
                 ],
             }
+        if words[0] == "apply":
+            return {"state": out["state"], "facts": {s["key"]: s["fact"] for s in out["saves"]}}
+        if words[0] == "changes":
+            keys = out["keys"] and [[it["context"], it["key"]] for it in out["keys"]]
+            return {"keys": keys, "token": out["token"]}
+        if words[0] == "keys":
+            kids = sorted(key["kid"][:12] for key in out["keys"])
+            return {"kids": kids, "epoch": out["epoch"], "as_of": out.get("as_of")}
         if words[0] == "health":
             return {
                 "recoverable": out["recoverable"],

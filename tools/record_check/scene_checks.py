@@ -12,6 +12,7 @@ Index = Mapping[str, list[Entry]]
 Found = Iterator[tuple[str, str]]
 QUORUM = 3
 REFUSED = 4
+SHORTEST_WAIT_DAYS = 30
 
 
 def violations(of: Index, calls: Index) -> Found:
@@ -43,7 +44,7 @@ def phases(of: Index, calls: Index) -> Found:
     longest: dict[tuple[str, str], int] = defaultdict(int)
     for c in answered(calls["chain"]):
         if (count := len(c["out"])) < (before := longest[c["n"], c["of"]]):
-            yield "P20 chain went back", f"{where(c)} has {count} commits after {before}"
+            yield "chain went back", f"{where(c)} has {count} commits after {before}"
         longest[c["n"], c["of"]] = max(count, before)
     founded: set[tuple[str, str]] = set()
     removed: dict[tuple[str, str], int] = {}
@@ -53,11 +54,11 @@ def phases(of: Index, calls: Index) -> Found:
             if j["phase"] != "draft":
                 founded.add(seat)
             elif seat in founded:
-                yield "P20 draft again", where(c)
+                yield "draft again", where(c)
             if j["phase"] == "removed" and j["members"]:
                 removed[seat] = j["epoch"]
             elif j["phase"] == "active" and j["epoch"] <= removed.get(seat, -1):
-                yield "P20 active after removal", f"{where(c)}, in epoch {j['epoch']} of {j['I']}"
+                yield "active after removal", f"{where(c)}, in epoch {j['epoch']} of {j['I']}"
     if "phases" in of["profile"][0]["has"] and of["restored"]:
         done = {(e["phase"], e["kind"]) for e in of["put_back"]}
         for phase, kind in sorted({(p, k) for p in PHASES for k in PUT_BACKS} - done):
@@ -72,7 +73,7 @@ def listings(_: Index, calls: Index) -> Found:
 
 
 def consent(_: Index, calls: Index) -> Found:
-    """A yes counts only for the code that was typed. A release or an end may need none (R17, R18)."""
+    """A yes counts only for the code that was typed. After a wait, a release or an end may need none (R17, R18)."""
     yeses = defaultdict(list)
     for c in calls["approve"]:
         yeses[c["a"][1]].append(c)
@@ -80,7 +81,7 @@ def consent(_: Index, calls: Index) -> Found:
         for q in c["out"].get("requests", []):
             said = {yes["n"] for yes in yeses[q["code"]] if yes["t0"] < c["t"]}
             needs_yeses = q["subject"] != "end" and "release" not in q["subject"]
-            if needs_yeses and q["approvals"] > len(said):
+            if (needs_yeses or c["day"] < SHORTEST_WAIT_DAYS) and q["approvals"] > len(said):
                 yield "yeses", f"{where(c)} counts {q['approvals']} of {len(said)}"
 
 
@@ -109,10 +110,10 @@ def deletion(of: Index, calls: Index) -> Found:
         for j in (j for j in journals(c["out"]) if j["phase"] == "deleted"):
             said.setdefault((c["n"], j["I"]), c["t"])
             if c["t"] < ends.get(j["I"], 1e9):
-                yield "P80 deleted early", f"{where(c)} has deleted {j['I']}"
+                yield "deleted early", f"{where(c)} has deleted {j['I']}"
     for c in answered(calls["list"] + calls["get"]):
         if c["t0"] > said.get((c["n"], c["I"]), 1e9) and c["out"]:
-            yield "P80 deleted value shows", where(c)
+            yield "deleted value shows", where(c)
 
 
 class Claim(NamedTuple):
@@ -169,12 +170,12 @@ def overload(of: Index, calls: Index) -> Found:
             nexts = [next((x for x in g if x["t"] > look["t"]), g[-1]) for g in guardians]
             holders = sum(held(x, owner)["facts"] >= acknowledged(look) for x in nexts)
             if acknowledged(look) and holders < QUORUM:
-                yield "P11 acknowledged by too few", f"{where(look)}: {holders} guardians held it"
+                yield "acknowledged by too few", f"{where(look)}: {holders} guardians held it"
     found = list(claims(of, calls))
     for claim in found:
         if (lacking := claim.owed - claim.after["facts"]) > 0:
             text = f"{where(claim.sync)} lacks {lacking} acknowledged facts of {claim.before['I']}"
-            yield "P117 caught up in a rush", text
+            yield "caught up in a rush", text
     if of["rush"]:
         if not any(claim.before["facts"] < claim.owed for claim in found):
             yield "not tried", "no phone that was behind caught up while the relays were slow"

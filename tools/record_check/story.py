@@ -4,14 +4,17 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 
+from .common import repeating
 from .nodes import Relay
 from .scenes.consent import deal_against_a_rival
 from .scenes.crowd import Crowd
 from .scenes.deletion import Deleter
+from .scenes.drafts import restore_a_draft
+from .scenes.outages import Outages
 from .scenes.phases import Traveller
-from .scenes.turns import take_turns
+from .scenes.turns import take_turns, take_turns_after_storms
 from .scenes.upgrade import Upgrader
 from .world import World
 
@@ -20,6 +23,8 @@ OLD_FEATURES = {"serve", "kill", "pause", "cut", "rotate", "devices", "deals", "
 # Earlier relays confirm an upload up to a second before they sync it.
 FIRST_WITH_DURABLE_UPLOADS = [0, 7, 0]
 OLD_RELAYS_SYNC_S = 3
+# The scenes that are played while relays fail.
+SHAKEN = ("phases", "regret")
 
 
 def play(w: World, seconds: float) -> None:
@@ -37,10 +42,14 @@ def play(w: World, seconds: float) -> None:
         "turns": lambda: take_turns(w),
         "regret": lambda: Deleter(w).play(),
         "slow": lambda: Crowd(w).play(seconds),
+        "outages": lambda: Outages(w, "outage").play_outages(),
+        "blackouts": lambda: Outages(w, "blackout").play_blackouts(),
+        "drafts": lambda: restore_a_draft(w),
     }
     for name, scene in scenes.items():
         if name in w.has:
-            scene()
+            with repeating(w.sites.shake) if name in SHAKEN else nullcontext():
+                scene()
             w.calm()
     end = w.now() + seconds * ("slow" not in w.has)
     while w.now() < end:
@@ -51,6 +60,8 @@ def play(w: World, seconds: float) -> None:
             w.calm()
         if "days" in w.has and w.r.random() < 0.6:
             w.pass_days(w.r.choice([8, 22, 31, 61]))
+    if "turns" in w.has:
+        take_turns_after_storms(w)
     w.storm(w.r.uniform(1, 4), tail=True)
     w.disaster()
 

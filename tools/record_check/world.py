@@ -20,6 +20,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +40,8 @@ from .common import (
     value_of,
 )
 from .nodes import Node, Owner, Phone, Relay
+from .sites import Sites
+from .wires import Wire
 
 SHIM = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -83,6 +86,9 @@ class World:
         self.file = (folder / "record.jsonl").open("w")
         self.has = {name for name, share in FEATURES.items() if self.r.random() < share}
         self.has = (self.has | set(args.add.split(","))) - set(args.without.split(",")) - {""}
+        if self.has & {"two_cells", "blackouts"}:
+            self.has.add("cell")
+        self.sites = Sites(self)
         self.shim = folder / "days.so"
         if (
             not shutil.which("cc")
@@ -128,7 +134,13 @@ class World:
         self.phones, self.relays, self.owners, self.by_key, self.by_journal = [], [], [], {}, {}
         self.rounds, self.extras = 0, []
         self.undo, self.count, self.loading, self.pool = [], Counter(), False, ThreadPoolExecutor(8)
-        self.note("profile", seed=args.seed, has=sorted(self.has), missing=sorted(self.missing))
+        self.note(
+            "profile",
+            seed=args.seed,
+            has=sorted(self.has),
+            missing=sorted(self.missing),
+            wall_s=time.time() - self.now(),
+        )
         self.install(os.path.abspath(args.upgrade_from or args.kinfold))
 
     def install(self, binary: str) -> None:
@@ -223,12 +235,19 @@ class World:
                     "sync",
                     "--at-most",
                     r.choice(["5ms", "30ms", "200ms", "200ms", "500ms"]),
+                    *["--complete"] * bool(p.owner and not self.is_old and r.random() < 0.1),
                     kill_s=kill_s,
                 )
         elif x < 0.33 and "archive" in self.has:
             self.use_archive(p, r)
-        elif x < 0.66:
+        elif x < 0.6:
             self.write(p, r)
+        elif x < 0.66:
+            self.apply(p, r) if "apply" in self.has else self.write(p, r)
+        elif x < 0.69 and "changes" in self.has:
+            self.follow_changes(p, r)
+        elif x < 0.71 and "look_ups" in self.has:
+            self.look_up(p, r)
         elif x < 0.8:
             self.view(
                 p, r.choice(CONTEXTS), r.choice(["latest", "settled", "history"]), self.key(r)[:2]
@@ -351,6 +370,45 @@ class World:
         if looks:
             self.view(p, context, "history", key, after=tag)
 
+    def apply(self, p: Phone, r: random.Random) -> None:
+        """A batch of puts and deletes, which mostly names what it replaces."""
+        context, keys = r.choice(CONTEXTS), sorted({self.key(r) for _ in range(r.randint(2, 6))})
+        sizes = {k: None if r.random() < 0.25 else self.size(p.owner, context, k, r) for k in keys}
+        words, notes = ["--wait"] * (r.random() < 0.08), Entry()
+        if r.random() < 0.7 and (seen := self.view(p, context, "latest", "k")["out"]) is not None:
+            expected = {key: [v[0] for v in seen.get(key, [])] for key in keys}
+            had = [fact for facts in expected.values() for fact in facts]
+            if r.random() < 0.15:
+                expected[r.choice(keys)].append("0" * 12)
+            for key, facts in expected.items():
+                words += ["--expect", key, ",".join(facts) or "none"]
+            named = [fact for facts in expected.values() for fact in facts]
+            notes = {"had": had, "named": named, "expected": expected}
+        with tempfile.TemporaryDirectory(dir=self.folder / "scratch") as folder:
+            for key, size in sizes.items():
+                if size is not None:
+                    Path(folder, key).write_bytes(value_of(p.owner.name, context, key, size))
+                words += ["--delete", key] if size is None else ["--file", key, f"{folder}/{key}"]
+            kill_s = r.uniform(0.002, 0.03) if "kill" in self.has and r.random() < 0.1 else None
+            notes.update(ctx=context, edits=sizes, size=sum(filter(None, sizes.values())))
+            p.call("apply", "-c", context, *words, limit="400ms", kill_s=kill_s, **notes)
+
+    def follow_changes(self, p: Phone, r: random.Random) -> None:
+        """The app keeps its tokens whatever befalls the phone, and at times uses an older one."""
+        context, scope = r.choice(CONTEXTS), r.choice(["latest", "settled"])
+        since = p.tokens[-1:] if r.random() < 0.8 else r.sample(p.tokens, len(p.tokens))[:1]
+        self.view(p, context, scope)
+        if page := p.call("changes", *since, since=since)["out"]:
+            p.tokens.append(page["token"])
+            self.view(p, context, scope)
+
+    def look_up(self, p: Phone, r: random.Random) -> None:
+        """As a server would, over this phone's wires. Half of the servers keep their state."""
+        o, has_state = p.owner, r.random() < 0.5
+        journal = next(journal for journal, name in self.by_journal.items() if name == o.name)
+        state = ["--state", str(self.folder / "scratch" / f"{o.name}.keys")] * has_state
+        p.call("keys", journal, o.identity, *p.contacts(), *state, limit="500ms", kept=has_state)
+
     def race(self, p: Phone, r: random.Random) -> None:
         """Three edits of one version at once, through `serve`."""
         key = self.key(r)
@@ -452,9 +510,21 @@ class World:
             "moves": 0.5,
             "clocks": 0.5,
             "away": 0.6,
+            "two_left": 0.3,
+            "sites": 3,
+            "bucket": 1,
         }
         kind = r.choices(list(weights), list(weights.values()))[0]
         if kind not in self.has:
+            return
+        if kind == "sites":
+            self.sites.fault()
+            return
+        if kind == "bucket":
+            self.sites.spoil_objects()
+            return
+        if kind == "two_left":
+            self.leave_two(r.choice(self.owners))
             return
         if kind == "relays":
             what = r.choice(
@@ -514,11 +584,8 @@ class World:
                 self.later(r.uniform(0.1, 2), lambda: p.pause(False))
             elif kind == "cut":
                 modes: list[str | int] = ["refuse", "hole", "slow", 4000, 20000, 200000]
-                mode, wires = r.choice(modes), r.sample(p.wires, r.randint(1, len(p.wires)))
-                self.note("fault", kind="cut", n=p.name, mode=mode, all=len(wires) == len(p.wires))
-                for wire in wires:
-                    wire.set(mode)
-                self.later(r.uniform(0.3, 4), lambda: self.mend(p))
+                mode = r.choice([*modes, "mute", "deaf"])
+                self.cut(p, mode, r.sample(p.wires, r.randint(1, len(p.wires))), r.uniform(0.3, 4))
             elif kind == "clocks":
                 p.stop()
                 p.skew_s = r.choice([0, 0, -400 * 86400, 400 * 86400, -3600, 5 * 86400])
@@ -565,6 +632,20 @@ class World:
                     self.destroy(p)
             if served and kind not in ("serve", "pause"):
                 p.serve(metered)
+
+    def cut(self, p: Phone, mode: str | int, wires: list[Wire], seconds: float) -> None:
+        """The record calls a wire closed only while it surely is."""
+        self.mend(p)
+        p.is_cut = True
+        for wire in wires:
+            wire.set(mode)
+        self.note("fault", kind="cut", n=p.name, mode=mode, all=len(wires) == len(p.wires))
+        self.later(seconds, partial(self.mend, p))
+
+    def leave_two(self, o: Owner) -> None:
+        """For 3 s just two of its guardians are in reach, so nothing new may be acknowledged."""
+        for g in self.r.sample(o.guardians, len(o.guardians))[2:]:
+            self.cut(g, "refuse", g.wires, 3)
 
     def may_go_away(self, p: Phone) -> bool:
         busy = (
@@ -616,7 +697,8 @@ class World:
                 shutil.rmtree(path, ignore_errors=True)
 
     def mend(self, p: Phone) -> None:
-        if any(wire.mode != "open" for wire in p.wires):
+        if p.is_cut:
+            p.is_cut = False
             self.note("fault", kind="mend", n=p.name)
             for wire in p.wires:
                 wire.set("open")
@@ -869,6 +951,7 @@ class World:
     def push_recovery(self, o: Owner, share: float) -> None:
         it = o.recovery
         for p, request in list(it["phones"].items()):
+            p.call("status", recovering=True)
             state = p.call("recover")
             if state["rc"] == 4 or p.gone:
                 del it["phones"][p]
@@ -877,8 +960,8 @@ class World:
                 self.note("recovered", n=p.name, I=o.name)
                 p.call("status")
                 for context in ("", "c", "b"):
-                    self.view(p, context, "history")
-                    self.view(p, context, "settled")
+                    self.view(p, context, "history", heir=True)
+                    self.view(p, context, "settled", heir=True)
                 it["winner"], p.out, p.stale = p, False, False
                 del it["phones"][p]
             elif state["rc"] == 0 and state["out"]["state"] != "committed":
@@ -1081,7 +1164,7 @@ class World:
                 self.note(
                     "stall",
                     what=f"{p.name} has taken saves that can never fit: {j['bytes']} B",
-                    rule="P50 saves past the quota",
+                    rule="saves past the quota",
                 )
                 raise Stop
             elif j.get("phase") != "active" or j["epoch"] != o.epoch or j["pending_facts"]:
@@ -1186,6 +1269,7 @@ class World:
         self.end_faults()
         passive, start, rounds, clean = "passive" in self.has, self.now(), 0, 0
         self.note("calm_begins")
+        self.sites.settle()
         self.calm_round, was_served = self.rounds, [p for p in self.alive() if p.process]
         direct = (
             "listen" in self.has and may_go_direct and self.rounds and self.r.random() < 0.6
@@ -1211,7 +1295,7 @@ class World:
                 )
                 if not direct:
                     raise Stop
-                # The run has failed. If that was the known wait for the home, the rest can still be checked.
+                # The run has failed. If a week ends the stall, the rest can still be checked.
                 if found in stalls or len(stalls) == STALLS_MAX:
                     self.note("stall", rule="stall that outlasts a week", what=str(found))
                     raise Stop
@@ -1299,6 +1383,8 @@ class World:
 
     def storm(self, seconds: float, tail: bool = False) -> None:
         self.come_back(0.3)
+        if not tail:
+            self.sites.begin_move()
         end = self.now() + seconds
         with self.loaded():
             while self.now() < end:

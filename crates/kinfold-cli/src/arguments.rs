@@ -20,7 +20,8 @@ use crate::output::Output;
 
 const EXIT_CODES: &str = "Try `kinfold demo` first.
 
-Exit codes: 0 done, 1 failed, 2 invalid input, 3 not found, 4 refused, 5 not yet, 6 full, 7 conflict";
+Exit codes: 0 done, 1 failed, 2 invalid input, 3 not found, 4 refused, 5 not yet, 6 full, 7 conflict,
+8 unknown whether saved";
 
 /// Your identity and data, held by your devices and your guardians
 #[derive(Parser)]

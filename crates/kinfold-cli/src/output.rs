@@ -61,6 +61,11 @@ impl Report {
         self
     }
 
+    /// Adds each piece of advice.
+    pub fn hints(self, hints: impl IntoIterator<Item = impl ToString>) -> Self {
+        hints.into_iter().fold(self, Self::hint)
+    }
+
     /// Adds advice if `condition` holds.
     pub fn hint_if(self, condition: bool, hint: impl ToString) -> Self {
         if condition { self.hint(hint) } else { self }
@@ -103,9 +108,14 @@ impl Output {
 
     /// Prints advice on standard error.
     pub fn hint(self, hint: &str) {
-        if !self.json && !self.quiet {
+        if self.shows_hints() {
             complain(&escape(hint));
         }
+    }
+
+    /// Whether advice is printed, and so worth working out.
+    pub fn shows_hints(self) -> bool {
+        !self.json && !self.quiet
     }
 
     /// Whether a person reads and types here, so that a question stops no script.

@@ -8,6 +8,11 @@ use postcard::ser_flavors::io::WriteFlavor;
 use postcard::ser_flavors::{Flavor, Slice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// A text that should have been a key, a hash or an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a key or an id is 64 hex digits")]
+pub struct MalformedId;
+
 /// Defines a 32-byte name: raw bytes in binary formats, hex in readable ones.
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident) => {
@@ -42,10 +47,10 @@ macro_rules! name {
         }
 
         impl FromStr for $name {
-            type Err = hex::FromHexError;
+            type Err = MalformedId;
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
-                hex::FromHex::from_hex(text.trim()).map(Self)
+                hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| MalformedId)
             }
         }
 

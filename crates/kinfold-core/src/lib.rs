@@ -54,7 +54,9 @@ pub use dial_rank::DialRank;
 pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
 pub use draft_backup::{BACKUP_START_BYTES, BACKUP_TOKEN_TYPE, BackupKey, BackupSummary};
 pub use error::{Busy, Error, Result};
-pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
+pub use ids::{
+    FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, MalformedId, PeerKey, SeatKey,
+};
 pub use looks::{same_code, same_name};
 #[cfg(feature = "fuzzing")]
 pub use node::fuzzing;

@@ -1,4 +1,8 @@
-//! Every bound (R16). Constants are part of the formats. [`Limits`] are a node's own choice.
+//! The bounds on what a node takes, keeps and sends (R16). Phones and relays of different releases rely on many of
+//! the constants. [`Limits`] are a node's own choice.
+//!
+//! A count of retries, or an estimate that one function uses, stays beside its code. The sockets' bounds are in
+//! the `kinfold` crate's `net/bounds.rs`.
 
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +51,12 @@ pub const PARCEL_PAGE_BYTES_MAX: usize = 60 << 20;
 pub const BACKUP_PAGE_BYTES_MAX: usize = 3 * CHUNK_BYTES;
 /// The largest value. A longer one is refused.
 pub const VALUE_BYTES_MAX: u64 = 128 << 20;
+/// The values that an app may be streaming in, each with two chunks of its own in memory. A further one is answered `busy`.
+pub const OPEN_PUTS_MAX: usize = 256;
+/// What all of those may gather together.
+pub const GATHERED_BYTES_MAX: usize = 8 << 20;
+/// Bytes of an app's calls that may wait for their flush. A larger call goes alone.
+pub const CALLS_BYTES_MAX: usize = 16 << 20;
 /// The longest key name, in UTF-8.
 pub const KEY_BYTES_MAX: usize = 1024;
 /// More than the body of a delete takes, with the longest key. Holders keep some room for such facts.
@@ -54,6 +64,15 @@ pub const DELETE_BYTES_MAX: usize = 2 << 10;
 /// A write lists as many hashes as fit in such a body, which is 38 with a short key, and at least this many:
 /// one for each lane of each device. Each further pending write that it replaces takes a fact of its own.
 pub const LISTED_HASHES_MIN: usize = 2 * DEVICES_MAX;
+/// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
+pub(crate) const DISMISSED_MAX: usize = 64;
+/// More stretches than a list of that many logs needs.
+pub(crate) const DISMISSED_STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
+/// The most values that one write spares.
+pub(crate) const SPARED_MAX: usize = 8;
+/// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined. Each takes about 18 bytes,
+/// which a delete must have room for.
+pub(crate) const SITTINGS_MAX: usize = 32;
 /// The longest context, display name or address, in UTF-8.
 pub const NAME_BYTES_MAX: usize = 128;
 /// All addresses of one service together.
@@ -62,6 +81,21 @@ pub const ADDRESSES_BYTES_MAX: usize = 1024;
 pub const CLAIMS_BYTES_MAX: usize = 8 << 10;
 /// The largest encrypted card, with a name, an address and the owner's name.
 pub const CARD_BYTES_MAX: usize = 448;
+/// The longest message in which a token is looked for. A longer one is refused.
+pub(crate) const TOKEN_TEXT_BYTES_MAX: usize = 64 << 10;
+/// More than the largest token holds. It bounds the search for a token's end.
+pub(crate) const TOKEN_PAYLOAD_BYTES_MAX: usize = 12 << 10;
+/// A draft's backup key, with the words around it. In this much text, a wrong place passes the checksum once in a
+/// million.
+pub(crate) const BACKUP_KEY_TEXT_BYTES_MAX: usize = 4 << 10;
+/// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
+pub(crate) const MAILBOXES_MAX: usize = 4;
+/// The most contacts that a token can bring.
+pub(crate) const CONTACTS_MAX: usize = 32;
+/// The most claims in a successor's invitation. That is passed by hand, and each adds about 170 bytes.
+pub(crate) const SUCCESSION_CLAIMS_MAX: usize = 4;
+/// The most acceptances that wait for a seat on one device.
+pub(crate) const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
 /// The most devices in a roster.
 pub const DEVICES_MAX: usize = 8;
 /// The latest seats of devices whose objections are kept after they have left, at under 1 KiB each.
@@ -94,6 +128,17 @@ pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 pub const HEADS_MAX: usize = BRANCHES_MAX;
 /// The most statements that one question names.
 pub const ITEMS_MAX: usize = 8192;
+/// The most seats that an answer names in one journal: a roster's, and those of open changes.
+pub(crate) const SEATINGS_MAX: usize = 8;
+/// If the lineages in a summary could take more positions than this, only the branch that grew
+/// last keeps its own there. They would otherwise grow with the square of the branches.
+pub(crate) const LINEAGE_POSITIONS_MAX: usize = 128 * 128;
+/// The large values of one journal whose order of arrival is kept. Beyond that, neighbours count as one value.
+pub(crate) const ARRIVALS_MAX: usize = 128;
+/// The longest wait that a peer can ask for with `busy`.
+pub(crate) const BUSY_MS_MAX: u64 = 30_000;
+/// A phone puts off no more goods once the frames that they came in are longer than this.
+pub(crate) const PUT_OFF_FRAME_BYTES_MAX: usize = 512 << 10;
 /// The most journals open on one link. A further one is answered `busy`.
 pub const LINK_CHANNELS_MAX: usize = 2048;
 /// What a link may have unconfirmed of small things, which need no credit. Past it, questions are
@@ -121,6 +166,14 @@ pub const REVIEWED_KEYS_MAX: usize = 1024;
 pub const MAILBOX_PASSES_MAX: usize = 4;
 /// The most keys that one `Changed` event lists.
 pub const CHANGED_KEYS_MAX: usize = 256;
+/// The most seats that have left whose phones and names are kept.
+pub(crate) const AUTHORS_MAX: usize = 32;
+/// The data keys of one journal that a device keeps at hand. A further one takes the place of another.
+pub(crate) const CACHED_DATA_KEYS_MAX: usize = 8;
+/// How many opened pages of a packed map are kept, about 2 KiB each. They serve a map of 200,000 short keys.
+pub(crate) const OPENED_PAGES_MAX: usize = 128;
+/// The most relays whose answers to its push token a phone keeps. A further one is told again in each wake.
+pub(crate) const PUSH_TOKEN_ANSWERS_MAX: usize = 128;
 /// The most key shares for one device in one statement. Further ones go on the next page.
 pub const KEY_SHARES_PAGE_MAX: usize = 128;
 /// The most facts that one health challenge samples.
@@ -137,6 +190,10 @@ pub const SEAL_KEYS_MAX: usize = SEAL_CHALLENGES_MAX + 1;
 pub const SEAL_KEYS_FOR_A_DEAL: usize = 16;
 /// The most data keys that a deal wraps. They take 33 bytes each, in a proposal of half a statement.
 pub const WRAPPED_KEYS_MAX: u64 = 11_800;
+/// For how many epochs after a deal each has peppers of its own. Later ones share the last.
+pub(crate) const PEPPER_EPOCHS_MAX: u64 = 1 << 14;
+/// The most peppers in a wrap, which is enough for 28 deals. Handovers have the older ones.
+pub(crate) const WRAPPED_PEPPERS_MAX: usize = 256;
 /// How many epochs after a deal guardians stop approving by themselves, so that the keys still fit.
 pub const UNASKED_EPOCHS_MAX: u64 = 8_000;
 /// The same for the first few operations after a recovery.
@@ -172,11 +229,27 @@ pub const EPOCH_PROPOSALS_MAX: usize =
     DEVICES_MAX * (DEVICE_PROPOSALS_MAX + 1) + HOLDERS_MAX * APPROVALS_MAX;
 /// The most earlier closings that a guardian's vault keeps because a take-over may need them.
 pub const LATE_CLOSINGS_MAX: usize = 4;
+/// How many eras a store remembers.
+pub(crate) const ERAS_MAX: usize = 16;
+/// The last closings of a guardian whose digests it keeps, at 4 bytes each.
+pub(crate) const CLOSING_DIGESTS_MAX: usize = 16;
+/// The gaps that a vault tells apart in one log. With more, the facts after them count as lost too.
+pub(crate) const REPLACED_SPANS_MAX: usize = 16;
+/// The withdrawn requests for a move that a phone keeps.
+pub(crate) const WITHDRAWN_MOVES_MAX: usize = 8;
+/// The skips of statement versions that a vault keeps for one journal. At it, the oldest goes.
+pub(crate) const VERSION_SKIPS_MAX: usize = 16;
+/// The most peers that a guardian notes as holding its stance.
+pub(crate) const STANCE_HOLDERS_MAX: usize = 8;
+/// A question that has left the data folder may come back, so this many answers outlast theirs.
+pub(crate) const CLOSED_ANSWERS_MAX: usize = 16;
 /// The most hashes that a guardian leaves beside its closing for a removal, 32 bytes each. Below those,
 /// a late closing goes by positions alone.
 pub const TRAIL_FACTS_MAX: usize = 2816;
 /// The most recovery requests that one guardian passes on, with the one that began the generation.
 pub const REQUESTS_MAX: usize = 16;
+/// The most objections in a device's statement, which also has a failed check, an open cancel and a kept one.
+pub(crate) const OBJECTIONS_MAX: usize = REQUESTS_MAX - 3;
 /// The longest FCM token or Web Push endpoint. A longer one is refused.
 pub const PUSH_TOKEN_BYTES_MAX: usize = 2048;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
@@ -187,6 +260,8 @@ pub const PUSH_LETTER_BYTES_MAX: u64 = 16 << 20;
 /// The most journals that a guardian's record names as waiting for its receipt. Past that, it is pushed
 /// until it wakes, since one wake serves them all.
 pub const PUSH_WANTS_MAX: usize = 4;
+/// Joining two twins' records adds no wants beyond these, which is more than one writer can place.
+pub(crate) const PUSH_JOINED_WANTS_MAX: usize = 256;
 /// The most visible pushes for questions that a phone gets in 8 hours. Further ones wait.
 pub const PUSH_QUESTIONS_MAX: usize = 8;
 /// The most of those that one other phone has asked or passed on.
@@ -203,6 +278,8 @@ pub const LEG_WINDOW_BYTES: u64 = 256 << 10;
 pub const FRONTS_BYTES_MAX: usize = 256 << 20;
 /// The forwarded frames that a phone may leave unconfirmed, 24 bytes each. With more, its link ends.
 pub const FRONT_FRAMES_MAX: usize = 1 << 16;
+/// The frames of one leg that are told apart until it confirms them. Further ones are confirmed with the last.
+pub(crate) const LEG_PARTS_MAX: usize = 256;
 /// The most relays in a service's layout, which then takes about 300 KiB. One with more is refused.
 pub const LAYOUT_RELAYS_MAX: usize = 1024;
 /// The mailboxes of other cells that a relay drops each second after a move. The rest wait.
@@ -219,14 +296,47 @@ pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
 /// The most pending heads that a phone remembers a mailbox to have held. The loss of a further one goes unnoticed.
 pub const HAD_HEADS_MAX: usize = 16;
+/// A mailbox that starts again more often than this within one refill joins its two oldest tails.
+pub(crate) const TAILS_MAX: u64 = 64;
+/// The unproven heads that a mailbox keeps apart. A further one counts as missed.
+pub(crate) const UNPROVEN_HEADS_MAX: usize = 64;
+/// The phones whose last stamps a mailbox keeps. It says nothing of further ones.
+pub(crate) const STAMPED_PHONES_MAX: usize = 64;
+/// The former generations that a mailbox keeps at hand. Earlier ones go to the archive.
+pub(crate) const FORMER_GENERATIONS_MAX: usize = 64;
+/// The waits for a quorum that a relay times in one journal. Further saves are timed once there is room, from the last
+/// start.
+pub(crate) const QUORUM_WAITS_MAX: usize = 8;
+/// The links that may wait for each place in a relay's line. With more, one is refused.
+pub(crate) const PLACE_WAITERS_MAX: usize = 32;
+/// The links that may stay for each place after they were refused. Further ones are closed.
+pub(crate) const PLACE_REFUSED_MAX: usize = 64;
+/// As many questions may wait for a cell's rounds as have passed in the last second, within these. Further ones hear `busy`.
+pub(crate) const DOOR_QUESTIONS_MIN: usize = 2 * LINK_CHANNELS_MAX;
+pub(crate) const DOOR_QUESTIONS_MAX: usize = 1 << 17;
+/// The uploads to the bucket that one mailbox has notes of. Further ones go through the store.
+pub(crate) const MAILBOX_UPLOADS_MAX: usize = 16;
+/// The mailboxes that wait for work on the bucket. Further ones are left to the sweep.
+pub(crate) const BUCKET_CHORES_MAX: usize = 65_536;
 /// A mailbox asks a guardian for its word again once the last is this old.
 pub const WORD_EVERY_S: u64 = 24 * 3600;
 /// A look-up leaves out a word that is dated further than this beyond its own clock.
 pub const WORD_AHEAD_S_MAX: u64 = 300;
+/// The closings of one epoch that a look-up takes. No replica holds more, even if every guardian has signed several.
+pub(crate) const LOOK_UP_CLOSINGS_MAX: usize = 2 * HOLDERS_MAX * HOLDERS_MAX;
+/// The words or revocations that it takes. No mailbox holds more: one for each holder, each leaver, and each seat that is
+/// proposed.
+pub(crate) const LOOK_UP_WORDS_MAX: usize = (2 + EPOCH_PROPOSALS_MAX) * HOLDERS_MAX;
+/// A look-up's trail takes 8 bytes for each epoch. A rival chain that ends further back is doubted, and not refused.
+pub(crate) const TRAIL_EPOCHS_MAX: usize = 4096;
 /// The most compactions that wait for their release. Half of them may be ones that need no yes.
 pub const COMPACTIONS_MAX: usize = 128;
 /// The most spans that one compaction names, so that it fits a proposal. The next takes the rest.
 pub const COMPACTION_SPANS_MAX: usize = 32_768;
+/// A device names no more spans than pack into this, so that a vote takes about 6 KB of a vault.
+pub(crate) const PACKED_SPANS_BYTES_MAX: usize = 3500;
+/// What such spans may unpack to. No distance between two is encoded in more than ten times the bytes of their positions.
+pub(crate) const UNPACKED_SPANS_BYTES_MAX: usize = 10 * STATEMENT_BYTES_MAX;
 /// How long the bodies stay that a compaction names without yeses: 90 days.
 pub const UNASKED_WAIT_S: u64 = 90 * 24 * 3600;
 /// How long leavers keep data, and compacted bodies stay after yeses, a removal or a recovery: 30 days.

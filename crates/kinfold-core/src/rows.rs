@@ -396,6 +396,11 @@ impl Rows {
         self.store.get(&key.0)?.map(|bytes| decode(&bytes).ok_or_else(unreadable)).transpose()
     }
 
+    /// A row as it is stored.
+    pub fn bytes(&mut self, key: &RowKey) -> Result<Option<Vec<u8>>> {
+        Ok(self.store.get(&key.0)?)
+    }
+
     /// A row that other rows say exists.
     pub fn need<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<T> {
         self.get(key)?.ok_or_else(missing)

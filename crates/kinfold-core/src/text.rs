@@ -7,15 +7,13 @@
 use data_encoding::Encoding;
 use unicode_normalization::UnicodeNormalization;
 
+use crate::limits::{TOKEN_PAYLOAD_BYTES_MAX, TOKEN_TEXT_BYTES_MAX};
 use crate::{Error, Hash, Result};
 
 const PREFIX: &str = "kinfold-";
 /// The earlier versions are still read.
 pub(crate) const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 5;
-const TEXT_BYTES_MAX: usize = 64 << 10;
-/// More than the largest token holds. It bounds the search for a token's end.
-const PAYLOAD_BYTES_MAX: usize = 12 << 10;
 const KIND_BYTES_MAX: usize = 24;
 /// What follows a token's kind is taken for its body if it is this long, and starts as a version does.
 const BODY_BYTES_MIN: usize = 16;
@@ -36,8 +34,8 @@ pub(crate) fn to_text(kind: &str, bytes: &[u8]) -> String {
 pub(crate) fn from_text(kind: &str, text: &str) -> Result<(u8, Vec<u8>)> {
     let invalid =
         |cause: &str| Error::Invalid(format!("this is not a valid {}: {cause}", words(kind)));
-    if text.len() > TEXT_BYTES_MAX {
-        return Err(invalid(&format!("it is longer than {} KiB", TEXT_BYTES_MAX >> 10)));
+    if text.len() > TOKEN_TEXT_BYTES_MAX {
+        return Err(invalid(&format!("it is longer than {} KiB", TOKEN_TEXT_BYTES_MAX >> 10)));
     }
     let text = clean(text);
     // Each of these starts with the kind of a token, if any does.
@@ -91,7 +89,7 @@ pub(crate) fn with_checksum(kind: &str, mut payload: Vec<u8>) -> String {
 fn payload(kind: &str, body: &str) -> Option<Vec<u8>> {
     let symbols = body.bytes().filter(|symbol| *symbol != b'-');
     let symbols = symbols.take_while(|symbol| BASE32.interpret_byte(*symbol).is_symbol().is_some());
-    let mut symbols: Vec<u8> = symbols.take(BASE32.encode_len(PAYLOAD_BYTES_MAX)).collect();
+    let mut symbols: Vec<u8> = symbols.take(BASE32.encode_len(TOKEN_PAYLOAD_BYTES_MAX)).collect();
     let count = symbols.len();
     symbols.resize(count.next_multiple_of(8), b'0');
     let bytes = BASE32.decode(&symbols).ok()?;
@@ -189,7 +187,7 @@ mod tests {
         assert!(error(&format!("{}\n> {quoted}", &new[..new.len() - 1])).contains("typo"));
         assert!(from_text("card", &format!("{new}\n> {}", &new[..new.len() - 1])).is_ok());
         assert!(error(&with_checksum("card", vec![VERSION + 1])).contains("another version"));
-        assert!(error(&"a".repeat(TEXT_BYTES_MAX + 1)).contains("longer than 64 KiB"));
+        assert!(error(&"a".repeat(TOKEN_TEXT_BYTES_MAX + 1)).contains("longer than 64 KiB"));
     }
 
     #[test]

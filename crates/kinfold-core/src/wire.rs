@@ -58,7 +58,7 @@ pub(crate) type Tag = [u8; 4];
 /// Each kind's number is its place here, so a new one goes at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// [`Journal::write_runs`](crate::journal::Journal::write_runs) writes this one from stored bytes.
+    /// `journal/serving.rs` writes this one and the next from stored bytes.
     Run(Run),
     Statement(Statement),
     /// The genesis or commit that begins this epoch.
@@ -430,8 +430,9 @@ impl Header {
 }
 
 impl Message {
-    /// The first byte of [`Self::Run`].
+    /// The first bytes of [`Self::Run`] and [`Self::Statement`].
     pub const RUN: u8 = 0;
+    pub const STATEMENT: u8 = 1;
 
     /// Whether its loss would cost nothing but time. A peer that does not know it may then skip it.
     fn is_hint(&self) -> bool {

@@ -5,6 +5,12 @@ use std::ops::Range;
 use kinfold_fleet::hostile::{self, Kind, Trials};
 
 #[test]
+#[should_panic(expected = "its closing names less than it had vouched for")]
+fn known_issue_a_late_closing_names_the_base_that_its_guardian_had_receipted() {
+    hold(Kind::Liars, 41_017_209..41_017_210, &[]);
+}
+
+#[test]
 fn the_promises_hold_while_buckets_fail() {
     hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
 }
@@ -97,6 +103,12 @@ fn they_hold_in_cells_on_the_long_kinds_of_seed() {
 }
 
 #[test]
+fn an_answer_that_a_lagging_relay_forwards_is_audited_against_the_twin_that_wrote_it() {
+    let trials = Trials { kind: Kind::Repairs, cells: true };
+    hold(trials, 41_011_707..41_011_708, &["site_empty", "answers_between_syncs"]);
+}
+
+#[test]
 fn a_cell_keeps_each_phones_budget_of_pushes() {
     let trials = Trials { kind: Kind::Pushes, cells: true };
     hold(trials, 33..40, &["pushed_again", "site_down", "site_put_back", "clock"]);
@@ -104,7 +116,7 @@ fn a_cell_keeps_each_phones_budget_of_pushes() {
 
 #[test]
 fn a_cell_deletes_the_objects_that_it_has_condemned() {
-    hold_in_cells(Kind::Buckets, 2..11);
+    hold(Trials { kind: Kind::Buckets, cells: true }, 2..11, &["crash_after_object"]);
 }
 
 #[test]
@@ -183,12 +195,28 @@ fn they_hold_on_seeds_that_have_failed() {
     ];
     let moves =
         [551, 2659, 8_100_293, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
-    let edits = [7_310_190, 8_100_150, 8_200_063, 93_000_444].map(|seed| (Kind::Edits, seed));
+    let edits =
+        [7_310_190, 8_100_150, 8_200_063, 33_000_276, 93_000_444].map(|seed| (Kind::Edits, seed));
     let people = [21_000_054, 93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
     let repairs = [760, 6_200_232].map(|seed| (Kind::Repairs, seed));
     for (kind, seed) in [&narrow[..], &moves, &edits, &repairs, &people, &honest, &others].concat()
     {
         hold(kind, seed..seed + 1, &[]);
+    }
+}
+
+#[test]
+fn they_hold_in_cells_on_seeds_that_have_failed() {
+    for (kind, seed) in [
+        (Kind::Moves, 31_000_040),
+        (Kind::Edits, 31_000_114),
+        (Kind::People, 31_000_234),
+        (Kind::Liars, 31_000_253),
+        (Kind::Narrow, 31_000_410),
+        (Kind::Deletes, 31_000_465),
+        (Kind::Repairs, 41_005_774),
+    ] {
+        hold_in_cells(kind, seed..seed + 1);
     }
 }
 

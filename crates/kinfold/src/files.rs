@@ -93,9 +93,9 @@ pub(crate) fn cannot(action: impl Display) -> impl FnOnce(io::Error) -> Error {
 }
 
 /// Replaces a public file atomically and durably.
-pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
     follow_links(path)
-        .and_then(|path| write(&path, text, 0o644, |file| file.persist(&path)))
+        .and_then(|path| write(&path, bytes, 0o644, |file| file.persist(&path)))
         .map_err(cannot(format!("write {}", path.display())))
 }
 
@@ -149,7 +149,7 @@ pub(crate) fn read_text(path: &Path) -> Result<String> {
 
 fn write(
     path: &Path,
-    text: &str,
+    bytes: impl AsRef<[u8]>,
     mode: u32,
     persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
 ) -> io::Result<()> {
@@ -161,7 +161,7 @@ fn write(
     // The umask must not hide a public file from a relay that runs as another user. A file system
     // that has no modes may refuse this.
     file.as_file().set_permissions(Permissions::from_mode(mode)).ok();
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes.as_ref())?;
     file.as_file().sync_all()?;
     persist(file)?;
     File::open(folder)?.sync_all()

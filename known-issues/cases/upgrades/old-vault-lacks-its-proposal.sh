@@ -1,5 +1,5 @@
 #!/bin/bash
-# P4, P17. A guardian that closed an epoch under 0.5.0, and lost that proposal with its data folder, must still serve a recovery when no other copy is left.
+# A guardian that closed an epoch under 0.5.0, and lost that proposal with its data folder, must still serve a recovery when no other copy is left.
 # The second argument is the program of 0.5.0.
 NEW=$(realpath "$1"); OLD=$(realpath "$2")
 H=$(dirname "$(realpath "$0")"); source "$H/../../faults/json.bash" "$OLD"

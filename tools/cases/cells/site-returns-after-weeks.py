@@ -2,10 +2,8 @@
 """A site that returns after 45 days catches up, and brings no deleted identity back."""
 
 import os
-import subprocess
 import sys
 
-import links
 from cell import (
     GUARDIANS,
     becomes,
@@ -16,28 +14,15 @@ from cell import (
     init,
     kill,
     log,
+    program_on,
     save,
     start,
     status,
     try_start,
 )
-from links import D, K, k, need, wake
+from links import k, need, wake
 
-DAYS = os.path.join(os.path.dirname(links.__file__), "days.bash")
 AWAKE = ("ann", "tablet", *GUARDIANS[:4])
-
-
-def program_on(day):
-    """The words that go before `kinfold` on that day. Phones use them from now on."""
-    script = f"cd $(mktemp -d -p {D}); source {DAYS}; declare -p DAYS_SO; declare -f on_day"
-    text = subprocess.check_output(["bash", "-c", script], text=True)
-    prefix, links.K = f"{D}/day-{day}", f"{D}/kinfold-{day}"
-    text = text.replace("unshare", "exec unshare")
-    for path, line in ((prefix, f'{text}on_day {day} "$@"'), (links.K, f'exec {prefix} {K} "$@"')):
-        with open(path, "w") as file:
-            file.write(f"#!/bin/bash\n{line}\n")
-        os.chmod(path, 0o700)
-    return prefix
 
 
 def phase(guardian):

@@ -10,8 +10,8 @@ for count in 3 400; do
   # A power cut loses what was written to a file or a folder since its last sync.
   read -r early unsynced syncs < <(awk -F'[<>]' -v out="/out$count" '
     index($0, out) == 0 { next }
-    /write\(|mkdirat\(/ { dirty[$2] = 1; split($1, call, "("); opened[call[2]] = $2 }
-    /linkat\(/ { match($0, /self\/fd\/[0-9]+/); early += opened[substr($0, RSTART + 8, RLENGTH - 8)] in dirty; dirty[$(NF - 1)] = 1 }
+    /write\(|mkdirat\(/ { dirty[$2] = written[$2] = 1; split($1, call, "("); opened[call[2]] = $2 }
+    /linkat\(/ { file = match($0, /self\/fd\/[0-9]+/) ? opened[substr($0, RSTART + 8, RLENGTH - 8)] : $2; early += !(file in written) || file in dirty; dirty[$(NF - 1)] = 1 }
     /fsync\(/ { delete dirty[$2]; syncs++ }
     /syncfs\(/ { split("", dirty); syncs++ }
     END { for (it in dirty) left++; print early + 0, left + 0, syncs + 0 }' trace)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An orphan that reached a relay before the removal must give its space back once it is discarded (P51, P52).
+# An orphan that reached a relay before the removal must give its space back once it is discarded.
 source "$(dirname "$(realpath "$0")")/../space/space.bash"
 brief() { for h; do k $h sync --at-most 1s >/dev/null 2>&1; done; }
 G="g1 g2 g3 g4 g5"; phone ann tablet $G; found ann $G; add_device ann tablet; rounds 3 ann tablet $G

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An addition goes ahead if its device had heard that a phone of 0.9.0 found no seat to remove, also on an older data folder (P32).
+# An addition goes ahead if its device had heard that a phone of 0.9.0 found no seat to remove, also on an older data folder.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [ "$h" != a ] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 two_devices; phone tablet; cp -a b/data older

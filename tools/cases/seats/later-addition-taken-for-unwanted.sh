@@ -1,5 +1,5 @@
 #!/bin/bash
-# An addition goes ahead if its device had heard that all removals of that phone have ended. An earlier one is refused, and can be made again (P32).
+# An addition goes ahead if its device had heard that all removals of that phone have ended. An earlier one is refused, and can be made again.
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/json.bash"
 G="g1 g2 g3 g4 g5"; phone ann laptop tablet $G; found ann $G; for d in laptop tablet; do add_device ann $d; rounds 5 ann $G $d; done; wake laptop
 last() { k "$1" operations | jq -r '.operations[-1].state'; }

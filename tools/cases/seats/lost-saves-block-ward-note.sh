@@ -1,5 +1,5 @@
 #!/bin/bash
-# A stolen phone's seat as a guardian is revoked, though it once lost many pending saves and its tablet has slept since (P65).
+# A stolen phone's seat as a guardian is revoked, though it once lost many pending saves and its tablet has slept since.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../family.bash"
 two_devices; phone cy; put a first x; rounds 2 a $G b

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A stolen phone whose removal was taken is no device in the end, though its remover also replaces its key (P32, P33).
+# A stolen phone whose removal was taken is no device in the end, though its remover also replaces its key.
 F=$(dirname "$(realpath "$0")")/../../../known-issues/faults; source "$F/json.bash"
 G="g1 g2 g3 g4 g5"; phone ann laptop tablet $G; found ann $G; add_device ann laptop; rounds 5 ann $G laptop
 k ann rotate >/dev/null || exit 2; wake ann g1 g2 g3

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A removal on the only upgraded phone stops an addition that a device of 0.9.0 has queued (P33).
+# A removal on the only upgraded phone stops an addition that a device of 0.9.0 has queued.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [[ " $OLD " != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 tablets() { k "$1" status | jq '[.own.members[] | select(.name == "tablet")] | length'; }

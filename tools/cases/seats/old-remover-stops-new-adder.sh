@@ -1,5 +1,5 @@
 #!/bin/bash
-# A removal on a phone of 0.9.0 undoes an upgraded device's addition, which wins before that hears of it (P33).
+# A removal on a phone of 0.9.0 undoes an upgraded device's addition, which wins before that hears of it.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [[ " $OLD " != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 tablets() { k "$1" status | jq '[.own.members[] | select(.name == "tablet")] | length'; }

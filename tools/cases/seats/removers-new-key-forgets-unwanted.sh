@@ -1,5 +1,5 @@
 #!/bin/bash
-# A stolen phone whose removal was taken is no device in the end, though its remover loses its data folder and replaces its key (P33, P10).
+# A stolen phone whose removal was taken is no device in the end, though its remover loses its data folder and replaces its key.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 two_devices; phone tablet; T=$(k tablet status | jq -r .phone)
 devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | length"; }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A stolen phone whose removal was taken is no device in the end, though the remover has been retired before the adder wakes (P63).
+# A stolen phone whose removal was taken is no device in the end, though the remover has been retired before the adder wakes.
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/json.bash"
 G="g1 g2 g3 g4 g5"
 devices() { k "$1" status | jq -r '[.own.members[] | select(.role == "device").name] | sort | join(" ")'; }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A guardian change whose newcomer has resigned is refused, also if that one has accepted a new invitation since (P34).
+# A guardian change whose newcomer has resigned is refused, also if that one has accepted a new invitation since.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 phone a n1 $G; found a $G; enlist a n1
 k a guardians change --add n1 >/dev/null || die change

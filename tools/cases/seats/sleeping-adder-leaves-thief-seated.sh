@@ -1,5 +1,5 @@
 #!/bin/bash
-# A stolen phone whose removal was taken loses its seat, though its adder missed that and sleeps (P33).
+# A stolen phone whose removal was taken loses its seat, though its adder missed that and sleeps.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 two_devices; phone tablet; T=$(k tablet status | jq -r .phone)
 devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | length"; }

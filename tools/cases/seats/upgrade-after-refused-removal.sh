@@ -1,5 +1,5 @@
 #!/bin/bash
-# A removal that 0.9.0 has refused ends in a bar after the upgrade, and the phone can be added again later (P33).
+# A removal that 0.9.0 has refused ends in a bar after the upgrade, and the phone can be added again later.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [[ " $OLD " != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 tablets() { k "$1" status | jq '[.own.members[] | select(.name == "tablet")] | length'; }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A removal and a later addition of that phone, both asked for under 0.9.0, are done after an upgrade amid the addition (P32, P33).
+# A removal and a later addition of that phone, both asked for under 0.9.0, are done after an upgrade amid the addition.
 source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [[ " $OLD " != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 tablets() { k "$1" status | jq '[.own.members[] | select(.name == "tablet")] | length'; }

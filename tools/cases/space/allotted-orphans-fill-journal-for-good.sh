@@ -1,5 +1,5 @@
 #!/bin/bash
-# Once a thief's devices are removed and his saves discarded and compacted, the owner must be able to save (P50, P51, P318).
+# Once a thief's devices are removed and his saves discarded and compacted, the owner must be able to save.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b t1 t2 $G

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A deletion that was approved after a removal, and that nobody cancels, must erase the identity 30 days after the yeses (P80).
+# A deletion that was approved after a removal, and that nobody cancels, must erase the identity 30 days after the yeses.
 source "$(dirname "$(realpath "$0")")/space.bash"
 export DAY
 G="g1 g2 g3 g4 g5"; phone ann tablet $G

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A save that a device has accepted is acknowledged, though a save that it had reported as lost turns up (R16, P50).
+# A save that a device has accepted is acknowledged, though a save that it had reported as lost turns up (R16).
 export DAY K
 source "$(dirname "$(realpath "$0")")/../family.bash"
 phone a $G; for h in a $G; do printf '\n[limits]\njournal_bytes_max = 8388608\n' >>$h/phone.toml; done

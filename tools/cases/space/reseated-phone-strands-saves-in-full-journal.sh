@@ -1,5 +1,5 @@
 #!/bin/bash
-# What a phone saves after it has accepted a new seat is repeated and acknowledged, also in a journal that others have filled (P67, P50, R16).
+# What a phone saves after it has accepted a new seat is repeated and acknowledged, also in a journal that others have filled (R16).
 F=$(dirname "$(realpath "$0")")/../../../known-issues/faults; source "$F/json.bash"
 G="g1 g2 g3 g4 g5"; phone ann tablet $G
 for p in ann tablet $G; do sed -i '/^\[limits\]/d' $p/phone.toml; printf '\n[limits]\njournal_bytes_max = 4194304\n' >>$p/phone.toml; done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Deleting a successor must also erase the copy of the values in an earlier successor that was abandoned (P80).
+# Deleting a successor must also erase the copy of the values in an earlier successor that was abandoned.
 export DAY
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a $G; found a $G; head -c 3M /dev/urandom >film; put a film --file film; rounds 2 a $G

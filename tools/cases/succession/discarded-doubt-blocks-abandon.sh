@@ -1,5 +1,5 @@
 #!/bin/bash
-# After succeed has run again and all is acknowledged, abandon --former must pass (P203, R20).
+# After succeed has run again and all is acknowledged, abandon --former must pass (R20).
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone c; add_device a c; rounds 4 a c $G; wake a b c

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A joining device's deletes must take effect in a full successor too (P50, P199).
+# A joining device's deletes must take effect in a full successor too.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b c $G n1 n2 n3

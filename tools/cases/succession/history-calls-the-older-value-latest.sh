@@ -1,5 +1,5 @@
 #!/bin/bash
-# A successor's history is latest first: after a thief's delete, `--history` gives the last acknowledged value, and not the one that it replaced (P72).
+# A successor's history is latest first: after a thief's delete, `--history` gives the last acknowledged value, and not the one that it replaced.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; put a pin old; rounds 2 a $G b; wake a

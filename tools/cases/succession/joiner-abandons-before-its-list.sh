@@ -1,5 +1,5 @@
 #!/bin/bash
-# Once the device that deleted a value has joined and may abandon the former identity, that value must not come back (P199, P203).
+# Once the device that deleted a value has joined and may abandon the former identity, that value must not come back.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b $G n1 n2 n3

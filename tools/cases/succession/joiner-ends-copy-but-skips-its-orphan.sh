@@ -1,5 +1,5 @@
 #!/bin/bash
-# A device that joins a second successor must bring the values that it had set aside (P197, P200).
+# A device that joins a second successor must bring the values that it had set aside.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone c; add_device a c; rounds 4 a c $G; wake a b c

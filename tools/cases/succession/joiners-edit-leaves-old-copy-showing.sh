@@ -1,5 +1,5 @@
 #!/bin/bash
-# A value that the joining device itself had replaced must not show once it has joined (P199, R20).
+# A value that the joining device itself had replaced must not show once it has joined (R20).
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone c; add_device a c; rounds 4 a c $G; wake a b c

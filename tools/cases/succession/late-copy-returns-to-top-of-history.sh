@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# After one more put, the history's second value is the one that this put has replaced, and not a sleeper's late copy (P72).
+# After one more put, the history's second value is the one that this put has replaced, and not a sleeper's late copy.
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 NEW="n1 n2 n3 n4 n5"; phone $NEW; two_devices; put a pin old; rounds 2 a $G b; sleep 1
 { echo new; head -c 70000 /dev/zero | tr '\0' x; } >new; put a pin --file new

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A former device that has lost its data folder must be able to join the successor, or be told to sync first (P17, P204).
+# A former device that has lost its data folder must be able to join the successor, or be told to sync first.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; put b will precious; rounds 2 b $G

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A compaction in a successor of 0.8.0 must not make an acknowledged value that it never had count as copied (R20, P203).
+# A compaction in a successor of 0.8.0 must not make an acknowledged value that it never had count as copied (R20).
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 K=$KINFOLD_080

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Recovering the former identity must not bring back what the founder of a successor of 0.8.0 had deleted (P199, P201).
+# Recovering the former identity must not bring back what the founder of a successor of 0.8.0 had deleted.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 [ $CONTROL = 1 ] || K=$KINFOLD_080                    # the trigger: 0.8.0 writes no list

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A value that was deleted in a successor to make room must not come back when `succeed` is run again (P199, P20; R20).
+# A value that was deleted in a successor to make room must not come back when `succeed` is run again (R20).
 export DAY
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b $G n1 n2 n3

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A removal that the former guardians commit after `succeed` must still revoke the stolen phone's seats (P65, R20).
+# A removal that the former guardians commit after `succeed` must still revoke the stolen phone's seats (R20).
 export DAY
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone w x1 x2 x3 x4; found w b x1 x2 x3 x4; rounds 2 b $G a

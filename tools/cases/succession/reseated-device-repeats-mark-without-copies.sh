@@ -1,5 +1,5 @@
 #!/bin/bash
-# A mark must not settle without its copies, also when its device is removed and added again (R20, P203).
+# A mark must not settle without its copies, also when its device is removed and added again (R20).
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; head -c 1M /dev/urandom >film; put b film --file film; rounds 2 b $G a
 [ "$(state a film)" = acknowledged ] || die "not acknowledged"

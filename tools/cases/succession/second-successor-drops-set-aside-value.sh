@@ -1,5 +1,5 @@
 #!/bin/bash
-# A value that a successor has set aside must reach that successor's successor, as a value or an orphan (P197, P200).
+# A value that a successor has set aside must reach that successor's successor, as a value or an orphan.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; put a will precious; put a pin 1234; rounds 2 a $G b; wake a

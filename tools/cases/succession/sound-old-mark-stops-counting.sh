@@ -1,5 +1,5 @@
 #!/bin/bash
-# After an upgrade, a value that was deleted in a finished successor of 0.8.0 must not come back (P199, P20).
+# After an upgrade, a value that was deleted in a finished successor of 0.8.0 must not come back.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 K=$KINFOLD_080

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A former device must be able to join through any device of the successor, also if the founder's replace-key commits later (P204).
+# A former device must be able to join through any device of the successor, also if the founder's replace-key commits later.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone c; add_device a c; rounds 4 a c $G; wake a b c; put c will precious

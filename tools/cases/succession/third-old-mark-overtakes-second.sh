@@ -1,5 +1,5 @@
 #!/bin/bash
-# After an upgrade, a third mark of 0.8.0 must not stand for a film whose copy never left its phone (P203, R20).
+# After an upgrade, a third mark of 0.8.0 must not stand for a film whose copy never left its phone (R20).
 export K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 K=$KINFOLD_080

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A further device's saves that do not fit must take no room in the successor (P202, P50; R20's failures).
+# A further device's saves that do not fit must take no room in the successor (R20's failures).
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b $G n1 n2 n3
 for h in a b; do printf '\n[limits]\njournal_bytes_max = 8388608\n' >>$h/phone.toml; done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# After an upgrade, what the founder of a finished successor of 0.8.0 had deleted or replaced must stay gone (P199).
+# After an upgrade, what the founder of a finished successor of 0.8.0 had deleted or replaced must stay gone.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 [ $CONTROL = 1 ] || K=$KINFOLD_080                    # the trigger: 0.8.0 writes no list

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Values that a joining device could not copy for lack of room must count as pending, whoever had saved them (P202).
+# Values that a joining device could not copy for lack of room must count as pending, whoever had saved them.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 phone a b c $G n1 n2 n3

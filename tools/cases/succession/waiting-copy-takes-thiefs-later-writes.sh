@@ -1,5 +1,5 @@
 #!/bin/bash
-# What a thief saves in the former identity long after a device has joined must not be copied unasked (P198, R20.5).
+# What a thief saves in the former identity long after a device has joined must not be copied unasked (R20.5).
 export DAY K
 source "$(dirname "$(realpath "$0")")/../../../known-issues/faults/successors.bash"
 two_devices; phone c; add_device a c; rounds 4 a c b $G; put a pin mine; put a will mine; rounds 2 a $G b c

@@ -1,5 +1,5 @@
 #!/bin/bash
-# P79, P120. A backup from before the upgrade must not name an identity that the phone had abandoned, nor refuse `create`.
+# A backup from before the upgrade must not name an identity that the phone had abandoned, nor refuse `create`.
 # The second argument is the program of 0.6.0.
 NEW=$(realpath "$1"); OLD=$(realpath "$2")
 H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash" "$OLD"

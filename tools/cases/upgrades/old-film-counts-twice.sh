@@ -1,5 +1,5 @@
 #!/bin/bash
-# P50, P51. A large value that was pending at the upgrade must count once against the quota after it has been kept as an orphan.
+# A large value that was pending at the upgrade must count once against the quota after it has been kept as an orphan.
 # The second argument is the program of 0.6.0 or 0.5.0.
 NEW=$(realpath "$1"); OLD=$(realpath "$2")
 H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash" "$OLD"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# An owner sees `seat_lost` for a guardian that is put back from before its seat, also if that backup was once tried under 0.8.0 (P26).
+# An owner sees `seat_lost` for a guardian that is put back from before its seat, also if that backup was once tried under 0.8.0.
 export DAY K
 source "$(dirname "$(realpath "$0")")/../family.bash"
 NOW=$K; K=${2:-$KINFOLD_080}

@@ -1,5 +1,5 @@
 #!/bin/bash
-# P15, P37. A guardian change must not win with dead shares if their guardians said so before any yes. The second argument is the program of 0.6.0.
+# A guardian change must not win with dead shares if their guardians said so before any yes. The second argument is the program of 0.6.0.
 NEW=$(realpath "$1"); OLD=$(realpath "$2"); H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash" "$OLD"; source "$H/../../../known-issues/faults/days.bash"
 DAY=0; k() { local h=$1; shift; on_day $DAY "$K" --home "$D/$h" --json --quiet "$@"; }
 mobile() { local all=; for h; do sleep 0.7 | on_day $DAY "$K" --home $h serve --metered --until-stdin-ends >/dev/null 2>&1 & all+=" $!"; done; wait $all; }

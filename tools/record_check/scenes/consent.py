@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import time
 
+from ..common import until
 from ..world import World
-from .person import FINISHED, THRESHOLD, Person, insist, until
+from .person import FINISHED, THRESHOLD, Person, insist
 
 
 def deal_against_a_rival(w: World) -> None:

@@ -13,11 +13,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from threading import Event
 
+from ..common import repeating, until
 from ..nodes import Owner, Phone, Relay
 from ..world import World
-from .person import extra_phone, insist, until
+from .person import extra_phone, insist
 
 PHONES, GUARDIANS = 24, 5
 # Longer than a busy relay asks a phone to wait.
@@ -26,23 +26,6 @@ KINDS = ("slow_wires", "slow_relays", "slow_both")
 # Each way. A dial has 5 s and a silent peer 10 s, so neither runs out.
 DELAY_S = (0.25, 1.0)
 STOPPED_S, RUNNING_S = (0.4, 1.0), (0.05, 0.2)
-
-
-@contextmanager
-def repeating(step: Callable[[], None]) -> Iterator[None]:
-    over = Event()
-
-    def repeat() -> None:
-        while not over.is_set():
-            step()
-
-    with ThreadPoolExecutor(1) as pool:
-        running = pool.submit(repeat)
-        try:
-            yield
-        finally:
-            over.set()
-        running.result()
 
 
 def stutter(relay: Relay, r: random.Random) -> None:
@@ -82,10 +65,21 @@ class Crowd:
         w.calm()
         for relay in w.relays:
             self.await_service(relay)
-        with w.loaded():
+        with w.loaded(), repeating(self.stir):
             for turn, kind in enumerate(KINDS):
                 self.rush(turn, kind)
         self.settle(self.phones)
+
+    def stir(self) -> None:
+        """The storms' owners go on changing their guardians, and their phones are killed."""
+        w = self.w
+        w.act(tail=False)
+        if served := [p for p in w.alive() if p.process]:
+            with (p := w.r.choice(served)).lock:
+                w.note("fault", kind="kill", n=p.name)
+                p.stop()
+                p.serve()
+        time.sleep(1)
 
     def found(self) -> None:
         for i, p in enumerate(self.phones):

@@ -5,10 +5,10 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 
-from ..common import PUT_BACKS, Entry
+from ..common import PUT_BACKS, Entry, until
 from ..nodes import Phone
 from ..world import World
-from .person import THRESHOLD, Person, asleep, insist, journal, until
+from .person import THRESHOLD, Person, asleep, insist, journal
 
 # Long enough for guardians who are all online to agree on the end, if they would.
 LINGER_S = 4

@@ -3,29 +3,16 @@
 from __future__ import annotations
 
 import itertools
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from ..common import Entry, Stop, value_of
+from ..common import Entry, until, value_of
 from ..nodes import Owner, Phone
 from ..world import World
 
-PATIENCE_S = 120
 THRESHOLD = 3
 FINISHED = ("done", "refused")
-
-
-def until(w: World, what: str, look: Callable[[], Any]) -> Any:
-    """Gives the first answer that is not empty."""
-    end = w.now() + PATIENCE_S
-    while not (answer := look()):
-        if w.now() > end:
-            w.note("stall", what=f"it never came that {what}")
-            raise Stop
-        time.sleep(0.1)
-    return answer
 
 
 def insist(p: Phone, *words: str, **notes: Any) -> Any:

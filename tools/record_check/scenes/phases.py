@@ -6,10 +6,10 @@ import shutil
 import time
 from pathlib import Path
 
-from ..common import PUT_BACKS
+from ..common import PUT_BACKS, until
 from ..nodes import Phone
 from ..world import World
-from .person import Person, asleep, journal, until
+from .person import Person, asleep, journal
 
 
 class Traveller(Person):

@@ -19,3 +19,18 @@ def take_turns(w: World) -> None:
         insist(p, "sync")
     w.expect("one wake each", "pending facts", journal(person.lead)["pending_facts"], 0)
     person.leave()
+
+
+def take_turns_after_storms(w: World) -> None:
+    """The same on phones that have been harmed, and have healed."""
+    w.come_back(1)
+    w.calm(may_go_direct=False)
+    for p in w.alive():
+        p.stop()
+    for o in w.owners:
+        lead = w.r.choice(o.devices)
+        for _ in range(3):
+            w.write(lead, w.r)
+        for p in (lead, *o.guardians, lead):
+            insist(p, "sync")
+        w.expect("one wake each", f"pending facts of {o.name}", journal(lead)["pending_facts"], 0)

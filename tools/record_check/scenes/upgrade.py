@@ -12,10 +12,11 @@ from collections.abc import Callable
 from enum import Enum, auto
 from typing import Any
 
+from ..common import until
 from ..nodes import Phone
 from ..world import World
 from .deletion import LINGER_S
-from .person import Person, insist, journal, until
+from .person import Person, insist, journal
 
 RULE = "upgrade"
 SIZES = (0, 100, 40_000, 70_000, 3 << 20)
@@ -177,7 +178,7 @@ class Upgrader(Person):
     def shown(self, p: Phone) -> list[Any]:
         it = journal(p)
         parts = [it[part] for part in ("I", "phase", "epoch", "facts", "pending_facts")]
-        parts.append([[name, role, receipted] for name, role, _, _, receipted in it["members"]])
+        parts.append([[name, role, receipted] for name, role, _, _, receipted, _ in it["members"]])
         scopes = ("latest", "settled", "history") if p.owner else ()
         return parts + [self.values_of(p, scope) for scope in scopes]
 

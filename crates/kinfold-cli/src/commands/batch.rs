@@ -5,10 +5,9 @@ use std::io::Read;
 use std::path::Path;
 
 use kinfold::limits::BATCH_KEYS_MAX;
-use kinfold::{Key, SaveState, Scope};
+use kinfold::{Key, Scope};
 use serde_json::json;
 
-use super::SYNC_HINT;
 use super::data::{Writing, named_saves, saved, versions};
 use super::values::{self, Saves};
 use crate::arguments::Globals;
@@ -68,7 +67,7 @@ impl Apply {
             names.iter().zip(&heads).map(|(key, it)| json!({ "key": key, "fact": it.fact }));
         Ok(Report::new(json!({ "saves": Vec::from_iter(facts), "state": state }))
             .line(format!("{}: {}", counted(heads.len() as u64, "change"), word(state)))
-            .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+            .hints(values::next_step(&mut phone, state, globals.output)))
     }
 }
 

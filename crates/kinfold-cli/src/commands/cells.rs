@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use itertools::Itertools;
 use kinfold::cells::{
-    CellState, Description, Operator, RelayReport, RelayStatus, Restored, SETTINGS,
+    CellState, Description, OWN_KEY, Operator, RelayReport, RelayStatus, Restored, SETTINGS,
 };
 use kinfold::layout::{Goal, Layout, Move, Partition, Stage};
 use kinfold::{Cell, CellFigures, Certainty};
@@ -21,7 +21,7 @@ pub fn init(path: &Path, lost: &[String], globals: &Globals) -> Result<Report> {
     if !Description::is_in(path)? {
         // Settings that name a database have a refusal of their own.
         kinfold::RelayOptions::load(path)?;
-        let why = "these are a relay's settings, and `init` takes the service's description";
+        let why = "this has no `sites`, and `init` takes the service's description, not a relay's settings";
         return Err(Kind::Invalid.because(why)).at(path);
     }
     let folder = path.parent().filter(|it| it != &"").unwrap_or(".".as_ref());
@@ -41,10 +41,23 @@ pub fn init(path: &Path, lost: &[String], globals: &Globals) -> Result<Report> {
             counted(relays.len(), "relay")
         ))
         .line(format!("Phones know the service by the key {}.", layout.service()))
-        .hint(format!("Each relay has a folder of its name in {}.", folder.display()))
-        .hint(format!(
-            "Move it to that machine, and run `kinfold relay --config {SETTINGS}` in it."
-        )))
+        .hints(what_to_do_with(&relays)))
+}
+
+/// `init` writes a folder again once it has been moved away, and that one must not take the place of the relay's own.
+fn what_to_do_with(folders: &[PathBuf]) -> impl Iterator<Item = String> {
+    let (whole, moved): (Vec<_>, Vec<_>) = folders.iter().partition(|it| it.join(OWN_KEY).exists());
+    let advice = |folders: Vec<&PathBuf>, advice: String| {
+        let names = folders.iter().map(|it| it.display()).join(", ");
+        (!folders.is_empty()).then(|| format!("{names}: {advice}."))
+    };
+    let start = format!(
+        "move each to its machine unless it is there, and run `kinfold relay --config {SETTINGS}` in it"
+    );
+    let update = format!(
+        "the key and the data are on the relay's machine, so copy only {SETTINGS}, if it has changed"
+    );
+    [advice(whole, start), advice(moved, update)].into_iter().flatten()
 }
 
 /// `service move`.

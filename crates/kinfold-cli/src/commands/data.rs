@@ -10,9 +10,9 @@ use base64::write::EncoderWriter;
 use kinfold::{Head, Key, Phase, SaveState, Scope, Version};
 use serde_json::{Value, json};
 
+use super::journal_of;
 use super::pipes::{marked, open_for};
 use super::values::{self, Saves};
-use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::destination::write_file;
@@ -329,5 +329,5 @@ pub fn saved(
     let state = saves.state(phone, wait, globals.output)?;
     Ok(Report::new(json!({ "key": key.name, "fact": save.fact, "state": state }))
         .line(format!("{}: {}", key.name, word(state)))
-        .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+        .hints(values::next_step(phone, state, globals.output)))
 }

@@ -11,7 +11,7 @@ use super::data::{Reading, why_outdated};
 use super::values::{self, PAGE_ENTRIES};
 use crate::arguments::Globals;
 use crate::control::Client;
-use crate::destination::{ASIDE, AsideList, Destination, Why};
+use crate::destination::{ASIDE, AsideList, Destination, Why, prepare_for_batches};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
 
@@ -31,6 +31,7 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        prepare_for_batches();
         let mut phone = globals.phone()?;
         let prefix = self.reading.context.key(&self.prefix);
         let (mut outdated, mut after) = (why_outdated(&mut phone)?, None);
@@ -48,7 +49,7 @@ impl Export {
             }
             let mut write = |phone: &mut Client, all: Vec<((&Key, bool), Version)>| {
                 bar.inc_length(all.iter().map(|(_, version)| version.bytes).sum());
-                values::read_each(phone, all, |phone, (key, preferred), version, value| {
+                values::read_each(phone, all, |(key, preferred), version, mut value| {
                     let path = match self.reading.scope() {
                         _ if preferred => {
                             Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name))
@@ -58,10 +59,7 @@ impl Export {
                             Err(Why::ConcurrentValue)
                         }
                     };
-                    let fill = |file: &mut dyn io::Write| match value {
-                        Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
-                        None => values::read(phone, version, bar.wrap_write(file)),
-                    };
+                    let fill = |file: &mut dyn io::Write| value.write_to(bar.wrap_write(file));
                     if destination.write(key, path, version.save.fact, fill).about(&key.name)? {
                         (files, bytes) = (files + 1, bytes + version.bytes);
                     }

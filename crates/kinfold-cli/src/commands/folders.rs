@@ -8,16 +8,15 @@ use std::path::{Path, PathBuf};
 
 use indicatif::{HumanBytes, ProgressBar};
 use kinfold::limits::KEY_BYTES_MAX;
-use kinfold::{Entry, Key, SaveState, Scope, Version};
+use kinfold::{Entry, Key, SaveState, Scope};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use serde_json::json;
 use walkdir::WalkDir;
 
-use super::SYNC_HINT;
 use super::data::Writing;
-use super::values::{self, Saves};
+use super::values::{self, Saves, Value};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
 use crate::destination::{ASIDE, own_folders};
@@ -96,10 +95,8 @@ impl Import {
                     held.filter(|it| it.bytes == file.bytes && it.state != SaveState::Orphaned);
                 alike.extend(held.map(|version| (file, version)));
             }
-            values::read_each(&mut phone, alike, |phone, file, version, value| {
-                if !unchanged.contains(&file.name)
-                    && is_unchanged(phone, file, version, value).at(&file.path)?
-                {
+            values::read_each(&mut phone, alike, |file, version, value| {
+                if !unchanged.contains(&file.name) && is_unchanged(file, value).at(&file.path)? {
                     unchanged.insert(&file.name);
                     run.bar.inc(file.bytes);
                     run.tally.add(version.save, file.bytes);
@@ -125,7 +122,7 @@ impl Import {
         .lines(skipped.iter().map(|name| format!("Skipped {name}")))
         .lines(failed.iter().map(|Unread { name, why }| format!("Not saved: {name}: {why}")))
         .line(format!("Imported {count} ({size}, {unchanged} unchanged): {}.", word(state)))
-        .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT);
+        .hints(values::next_step(&mut phone, state, globals.output));
         let [Unread { name, why }, others @ ..] = &failed[..] else { return Ok(report) };
         globals.output.show(report)?;
         let others =
@@ -290,19 +287,11 @@ impl<R: Read> Read for Watched<R> {
 
 /// Whether `version`, whose `value` is given if it is small, has the file's bytes. A file that
 /// cannot be read has not, and saving it then names the cause.
-fn is_unchanged(
-    phone: &mut Client,
-    file: &Source,
-    version: &Version,
-    value: Option<&[u8]>,
-) -> Result<bool> {
+fn is_unchanged(file: &Source, mut value: Value) -> Result<bool> {
     let mut held = blake3::Hasher::new();
-    match value {
-        Some(value) => drop(held.update(value)),
-        None => match values::read(phone, version, &mut held) {
-            Err(failure) if failure.kind == Kind::NotFound => return Ok(false),
-            read => read?,
-        },
+    match value.write_to(&mut held) {
+        Err(failure) if failure.kind == Kind::NotFound => return Ok(false),
+        read => read?,
     }
     let found = file.open().and_then(|opened| source::hash(opened.into_file()));
     Ok(found.is_ok_and(|found| found == held.finalize()))

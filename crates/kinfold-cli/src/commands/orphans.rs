@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::io::Write;
 
 use kinfold::limits::ORPHANS_COUNTED_MAX;
-use kinfold::{Key, Orphan, SaveState};
+use kinfold::{Key, Orphan};
 use serde_json::json;
 
-use super::SYNC_HINT;
 use super::data::saved_when;
 use super::list::{print_spool, spool};
-use super::values::{PAGE_ENTRIES, Saves};
+use super::values::{PAGE_ENTRIES, Saves, next_step};
 use crate::arguments::Globals;
 use crate::control::{Choice, Client};
 use crate::failure::{About, Kind, Result};
@@ -128,7 +127,7 @@ impl Orphans {
         let done = if self.keep { "Kept" } else { "Discarded" };
         Ok(Report::new(json!({ "keys": keys, "state": state }))
             .line(format!("{done} the orphans of {}: {}.", counted(keys, "key"), word(state)))
-            .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+            .hints(next_step(phone, state, globals.output)))
     }
 
     /// Visits each page that has any of the chosen orphans, sorted by key and time.

@@ -30,7 +30,8 @@ impl Daemon {
     /// Sends logs to standard error, filtered by `KINFOLD_LOG`. Keep the result until the end.
     pub fn log(&self, output: Output) -> Result<Drain> {
         let (log, drain) = Log::start(io::stderr())?;
-        let level = if output.quiet { "warn" } else { "info" };
+        // The S3 client would log each try again, twice a second for as long as the bucket is down.
+        let level = if output.quiet { "warn" } else { "info,object_store=warn" };
         let filter = EnvFilter::try_from_env("KINFOLD_LOG").unwrap_or_else(|_| level.into());
         let logs =
             tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || log.clone());

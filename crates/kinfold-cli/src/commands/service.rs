@@ -59,7 +59,7 @@ pub enum Service {
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// The service's description, or the settings of any of its relays
+    /// The service's description. `status` and `backup` also take the settings of any of its relays
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }

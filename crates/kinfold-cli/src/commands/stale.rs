@@ -9,7 +9,7 @@ use serde_json::json;
 use super::export::{fail_if_unreadable, with_set_aside};
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
-use crate::destination::{Destination, Why};
+use crate::destination::{Destination, Why, prepare_for_batches};
 use crate::failure::{About, Result};
 use crate::output::{Report, counted};
 
@@ -23,6 +23,7 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        prepare_for_batches();
         let mut phone = globals.phone()?;
         let mut page = phone.list_stale(None, PAGE_ENTRIES)?;
         let mut destination = Destination::open(&self.dir, false, &globals.home()?)?;

@@ -2,18 +2,32 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
+use std::{iter, thread};
 
 use kinfold::limits::VALUE_BYTES_MAX;
 use kinfold::{Entry, Head, Key, LogId, Phase, SaveState, Scope, Status, Version};
 use serde_bytes::ByteBuf;
 
-use super::own_journal;
+use super::{SYNC_HINT, own_journal};
 use crate::control::{Client, PIECE_BYTES, Part, STREAMED_BYTES};
 use crate::failure::{About, Failure, Kind, Result};
 use crate::output::{Output, counted};
 
 /// Keys or versions in one call.
 pub const PAGE_ENTRIES: usize = 2048;
+
+/// What the user must do for a save that is in `state`. A sync does nothing for a draft's.
+pub fn next_step(phone: &mut Client, state: SaveState, output: Output) -> Option<&'static str> {
+    if state != SaveState::Pending || !output.shows_hints() {
+        return None;
+    }
+    // The save is made, so a failure here must not fail the command.
+    let status = own_journal(phone).and_then(|journal| phone.status(journal));
+    match status.is_ok_and(|it| it.phase == Phase::Draft) {
+        true => Some("It is on this phone alone until `kinfold found`, so run `kinfold backup`."),
+        false => phone.is_alone().then_some(SYNC_HINT),
+    }
+}
 
 /// Refuses a value that is known to be too long, before any of it is stored.
 pub fn check_length(bytes: u64) -> Result<()> {
@@ -71,37 +85,76 @@ pub fn read(phone: &mut Client, version: &Version, mut sink: impl Write) -> Resu
     Ok(sink.flush()?)
 }
 
-/// Hands each of `items` to `visit`, in order, with the value of its version if that is small.
-/// Small values come many in one call.
+/// A value that [`read_each`] hands over.
+pub enum Value<'a> {
+    Read(&'a [u8]),
+    /// It is large, or it came in a batch of which some value is gone.
+    Unread(&'a mut Client, &'a Version),
+}
+
+impl Value<'_> {
+    pub fn write_to(&mut self, mut sink: impl Write) -> Result<()> {
+        match self {
+            Self::Read(bytes) => Ok(sink.write_all(bytes)?),
+            Self::Unread(phone, version) => read(phone, version, sink),
+        }
+    }
+}
+
+/// Hands each of `items` to `visit`, in order, with the value of its version. Small values come many
+/// in one call, and the phone decrypts the next of those batches while one is visited.
 pub fn read_each<T>(
     phone: &mut Client,
     items: impl IntoIterator<Item = (T, Version)>,
-    mut visit: impl FnMut(&mut Client, T, &Version, Option<&[u8]>) -> Result<()>,
+    mut visit: impl FnMut(T, &Version, Value) -> Result<()>,
 ) -> Result<()> {
-    let mut items = items.into_iter().peekable();
-    while let Some((item, version)) = items.next() {
-        let mut bytes = version.bytes;
-        if bytes > PIECE_BYTES as u64 {
-            visit(phone, item, &version, None)?;
+    let (mut batches, mut ahead) = (batches(items).peekable(), None);
+    while let Some((items, versions)) = batches.next() {
+        let values = ahead.take().unwrap_or_else(|| read_small(phone, &versions))?;
+        let mut batch = items.into_iter().zip(&versions);
+        let Some(values) = values else {
+            batch.try_for_each(|(item, it)| visit(item, it, Value::Unread(phone, it)))?;
             continue;
-        }
-        let mut batch = vec![(item, version)];
-        while batch.len() < PAGE_ENTRIES
-            && let Some(next) = items.next_if(|(_, next)| bytes + next.bytes <= PIECE_BYTES as u64)
-        {
-            bytes += next.1.bytes;
-            batch.push(next);
-        }
-        let values = match phone.read_many(batch.iter().map(|(_, it)| it.clone()).collect()) {
-            // Reading them one by one shows which is gone.
-            Err(failure) if failure.kind == Kind::NotFound => Vec::new(),
-            values => values?,
         };
-        for (index, (item, version)) in batch.into_iter().enumerate() {
-            visit(phone, item, &version, values.get(index).map(|value| &value[..]))?;
-        }
+        let next = batches.peek().map(|(_, versions)| versions);
+        ahead = thread::scope(|scope| -> Result<_> {
+            let reading = next.map(|next| scope.spawn(|| read_small(phone, next)));
+            for ((item, version), value) in batch.zip(&values) {
+                visit(item, version, Value::Read(value))?;
+            }
+            Ok(reading.map(|it| it.join().expect("a read does not panic")))
+        })?;
     }
     Ok(())
+}
+
+/// Each batch is one large value, or as many small ones as one call gives.
+fn batches<T>(
+    items: impl IntoIterator<Item = (T, Version)>,
+) -> impl Iterator<Item = (Vec<T>, Vec<Version>)> {
+    let mut items = items.into_iter().peekable();
+    iter::from_fn(move || {
+        let first = items.next()?;
+        let mut bytes = first.1.bytes;
+        let mut fits = |(_, next): &(T, Version)| {
+            bytes += next.bytes;
+            bytes <= PIECE_BYTES as u64
+        };
+        let rest = iter::from_fn(|| items.next_if(&mut fits));
+        Some(iter::once(first).chain(rest).take(PAGE_ENTRIES).unzip())
+    })
+}
+
+/// The values of a batch, unless they must be read one by one.
+fn read_small(phone: &mut Client, batch: &[Version]) -> Result<Option<Vec<ByteBuf>>> {
+    if batch.iter().any(|it| it.bytes > PIECE_BYTES as u64) {
+        return Ok(None);
+    }
+    match phone.read_many(batch.to_vec()) {
+        // Reading them one by one shows which is gone.
+        Err(failure) if failure.kind == Kind::NotFound => Ok(None),
+        values => values.map(Some),
+    }
 }
 
 /// The values of `key`, the preferred or the latest one first.

@@ -58,6 +58,15 @@ pub fn unnamed(folder: &Dir) -> io::Result<Option<File>> {
 
 /// Gives an [`unnamed`] file a name that nothing has.
 pub fn link(folder: &Dir, name: &str, file: &File) -> io::Result<()> {
+    match linkat(file, "", folder, name, AtFlags::EMPTY_PATH) {
+        // Before Linux 6.10 that took a privilege.
+        Err(Errno::NOENT) => link_through_proc(folder, name, file),
+        linked => Ok(linked?),
+    }
+}
+
+/// The slower way to [`link`], since the kernel makes an entry in `/proc` for each file.
+pub fn link_through_proc(folder: &Dir, name: &str, file: &File) -> io::Result<()> {
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     Ok(linkat(CWD, path, folder, name, AtFlags::SYMLINK_FOLLOW)?)
 }

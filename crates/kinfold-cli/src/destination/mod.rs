@@ -35,8 +35,6 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// A batch ends at this many files or bytes.
 const BATCH_FILES_MAX: u64 = 16_000;
 const BATCH_BYTES_FULL: u64 = 64 << 20;
-/// So many fit in the table of open files that the process has anyway.
-const FEW_FILES: usize = 100;
 
 /// An open export folder.
 pub struct Destination {
@@ -75,6 +73,13 @@ struct Filled {
 pub fn own_folders(home: &Path) -> HashSet<Inode> {
     let own = [home, &home.join("data"), &home.join("vault")].map(Path::metadata);
     own.iter().flatten().map(|it| (it.dev(), it.ino())).collect()
+}
+
+/// Grows the table of open files to hold a batch. Call it before the phone is opened: once a process
+/// has threads, each doubling of that table stalls it for some 25 ms.
+pub fn prepare_for_batches() {
+    // Without this the table still grows, by doubling.
+    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), batch_files_max() as i32));
 }
 
 /// Writes one file, which appears only once it is whole, and survives a power loss after this returns.
@@ -193,10 +198,6 @@ impl Destination {
     fn add_to_batch(&mut self, mut file: File, placed: Placed) -> Result<()> {
         if placed.replaces {
             inherit(&placed.folder, placed.name(), &file)?;
-        }
-        if self.batch.len() == FEW_FILES {
-            // Each doubling of the table of open files stalls for some 25 ms, so grow it once.
-            drop(rustix::io::fcntl_dupfd_cloexec(&file, self.batch_files_max as i32));
         }
         self.batch_bytes += file.stream_position()?;
         self.batch_paths.insert(placed.path.clone());

@@ -172,3 +172,18 @@ fn an_export_that_fails_leaves_the_files_that_were_whole() {
     drop(destination);
     assert!(out.path().join("a").exists());
 }
+
+#[test]
+fn both_ways_to_name_a_file_work_and_replace_nothing() {
+    for link in [link, file::link_through_proc] {
+        let out = tempfile::tempdir().unwrap();
+        let folder = Dir::open_ambient_dir(out.path(), cap_std::ambient_authority()).unwrap();
+        let [first, second] = ["first", "second"].map(|value| {
+            let mut file = unnamed(&folder).unwrap().unwrap();
+            file.write_all(value.as_bytes()).unwrap();
+            link(&folder, "a", &file).map_err(|error| error.kind())
+        });
+        assert_eq!((first, second), (Ok(()), Err(ErrorKind::AlreadyExists)));
+        assert_eq!(folder.read_to_string("a").unwrap(), "first");
+    }
+}

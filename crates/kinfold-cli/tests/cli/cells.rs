@@ -60,12 +60,45 @@ fn up_starts_many_cells_and_relays_that_only_forward() {
     run("--home local/ann put third time --wait --timeout 120");
 }
 
+fn manuals_description() -> &'static str {
+    let manual = include_str!("../../../../docs/cells.md");
+    manual.split("```toml\n").nth(1).unwrap().split("```").next().unwrap()
+}
+
+/// What `init` says on standard error about `description`.
+fn advice_of_init(dir: &Path, description: &str) -> String {
+    fs::write(dir.join("service.toml"), description).unwrap();
+    let output = kinfold(dir, "service init --config service.toml").output().unwrap();
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn init_names_what_a_description_lacks() {
+    let dir = tempfile::tempdir().unwrap();
+    let said = advice_of_init(dir.path(), manuals_description());
+    assert!(said.contains("\"OPERATOR_KEY\"`: a key or an id is 64 hex digits"), "{said}");
+    let said = advice_of_init(dir.path(), "");
+    assert!(said.contains("no `sites`"), "{said}");
+}
+
+#[test]
+fn init_has_no_folder_moved_over_a_relays_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let description = manuals_description().replace("OPERATOR_KEY", &"ab".repeat(32));
+    let said = advice_of_init(dir.path(), &description);
+    assert!(said.starts_with("./a0, ./b0, ./c0: move") && said.lines().count() == 1, "{said}");
+
+    fs::rename(dir.path().join("b0"), dir.path().join("its machine")).unwrap();
+    let said = advice_of_init(dir.path(), &description);
+    let (moves, copies) = said.split_once('\n').unwrap();
+    assert!(moves.starts_with("./a0, ./c0: move"), "{said}");
+    assert!(copies.starts_with("./b0: ") && copies.contains("copy only relay.toml"), "{said}");
+}
+
 #[test]
 fn the_manuals_description_makes_a_service() {
-    let manual = include_str!("../../../../docs/cells.md");
-    let description = manual.split("```toml\n").nth(1).unwrap().split("```").next().unwrap();
     let dir = tempfile::tempdir().unwrap();
-    let description = description.replace("OPERATOR_KEY", &"ab".repeat(32));
+    let description = manuals_description().replace("OPERATOR_KEY", &"ab".repeat(32));
     fs::write(dir.path().join("service.toml"), description).unwrap();
     let run = |line| succeed(&mut kinfold(dir.path(), line));
     let said = run("service init --config service.toml");

@@ -226,6 +226,25 @@ fn a_limit_on_the_size_of_files_does_not_stop_a_value_on_its_way_to_a_pipe() {
     });
 }
 
+#[test]
+fn values_that_are_read_ahead_go_to_their_own_files() {
+    alone_and_served(|world| {
+        let [from, to] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let sizes_kib = [600, 600, 0, 1, 1024, 1025, 1025, 1, 700, 700, 2000];
+        let values = Vec::from_iter(('a'..).zip(sizes_kib).map(|(name, kib)| {
+            let value = vec![name as u8; kib << 10];
+            fs::write(from.path().join(name.to_string()), &value).unwrap();
+            (name.to_string(), value)
+        }));
+        world.ok(OWNER, &["import", str(from.path())]);
+        assert_eq!(world.ok(OWNER, &["import", str(from.path())])["unchanged"], values.len());
+        assert_eq!(world.ok(OWNER, &["export", str(to.path())])["files"], values.len());
+        for (name, value) in values {
+            assert!(fs::read(to.path().join(&name)).unwrap() == value, "{name}");
+        }
+    });
+}
+
 /// Starts `command`, and sends it `signal` as soon as `has_begun`.
 fn stop_once(mut command: Command, signal: Signal, has_begun: impl Fn() -> bool) {
     let mut child = command.stdout(Stdio::null()).spawn().unwrap();

@@ -8,6 +8,19 @@ use kinfold_cli::cluster::{OWNER, compare_folders, write_sample};
 use crate::support::{World, str};
 
 #[test]
+fn a_save_advises_a_backup_in_a_draft_and_a_sync_once_that_helps() {
+    let saves: [&[&str]; 2] = [&["put", "a", "b"], &["apply", "--put", "c", "d"]];
+    let mut founded = World::founded(1);
+    founded.kill(OWNER).unwrap();
+    for (world, advice) in [(World::draft(), "`kinfold backup`"), (founded, "`kinfold sync`")] {
+        for save in saves {
+            let said = String::from_utf8(world.plain(OWNER, save, b"").stderr).unwrap();
+            assert!(said.contains(advice) && said.lines().count() == 1, "{said}");
+        }
+    }
+}
+
+#[test]
 fn a_draft_comes_back_from_its_backup_and_the_key_as_it_is_typed() {
     let mut world = World::draft();
     let [sample, file, cut, copy] = ["sample", "file", "cut", "copy"].map(|it| world.home(it));

@@ -1,12 +1,18 @@
 //! The program opens what each release has written.
 
 use std::fs;
+use std::path::Path;
 
+use kinfold::cells::{Description, LocalRelay, Operator};
 use kinfold::{Relay, RelayOptions};
-use kinfold_cli::cluster::text;
-use serde_json::Value;
+use kinfold_cli::cluster::{Cluster, DESCRIPTION, Lifetime, text};
+use kinfold_core::layout::Kept;
+use kinfold_fleet::ports::Ports;
+use serde_json::{Value, json};
 
-use crate::releases::{RELEASES, assert_refills, install, unpack};
+use crate::imports::make_original;
+use crate::releases::{RELEASES, SINCE_0_10_0, assert_refills, install, unpack};
+use crate::support::PROGRAM;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_with_its_bucket_serves_the_journal_whose_chain_and_pass_were_written_down() {
@@ -52,5 +58,91 @@ fn a_move_goes_on_from_its_parcel() {
             phones.command("new").args(["get", "note"]).output().unwrap().stdout,
             b"precious"
         );
+    }
+}
+
+/// A cell on ports of its own, and its address. It has the keys of the fixture's `relay` and `cells`, and the
+/// bucket of the latter. `fill` gets each relay's name before that starts.
+fn start_cell(fixture: &Path, fill: impl Fn(&str)) -> (Cluster, String) {
+    let mut cell =
+        Cluster::open(Path::new(PROGRAM), &fixture.join("today"), Lifetime::Attached).unwrap();
+    let ports = [(); 3].map(|()| {
+        let [listen, address] = [(); 2].map(|()| Ports::claim_for_good().unwrap());
+        LocalRelay { listen, metrics: None, relays_listen: address, address }
+    });
+    let (mut description, bucket) = (Description::local(1, ports), fixture.join("cells/bucket"));
+    fs::create_dir_all(&bucket).unwrap();
+    let old_key = fixture.join("relay/relay.key");
+    let settings = json!({ "old_key_files": [old_key], "bucket": { "folder": bucket } });
+    description.settings = serde_json::from_value(settings).unwrap();
+    description.save(&cell.home(DESCRIPTION)).unwrap();
+    fs::copy(fixture.join("cells/service.key"), cell.home("service.key")).ok();
+    description.init(&cell.home("")).unwrap();
+    for name in cell.relays() {
+        fill(&name);
+        cell.start(&name).unwrap();
+    }
+    let status = ["service", "status", &config(&cell)];
+    cell.until("", &status, |it| it["cells"]["0"] == "whole").unwrap();
+    (cell, ports[0].listen.to_string())
+}
+
+fn config(cell: &Cluster) -> String {
+    format!("--config={}", cell.home(DESCRIPTION).display())
+}
+
+#[test]
+fn a_relay_with_its_bucket_is_imported_into_a_cell() {
+    for release in RELEASES {
+        let (folder, mut phones) = unpack(release);
+        let (cell, address) = start_cell(folder.path(), |_| {});
+        make_original(&phones.home("relay"));
+        let relay = phones.home("relay").display().to_string();
+        let contact = format!("--relay={}", phones.contact("relay").unwrap());
+        cell.run("", &["service", "import", &relay, &contact, &config(&cell)]).unwrap();
+        fs::remove_dir_all(phones.home("relay/bucket")).unwrap();
+        assert_refills(&mut phones, &address);
+    }
+}
+
+#[test]
+fn a_cell_starts_on_its_folders_and_serves_the_journal() {
+    for release in SINCE_0_10_0 {
+        let (folder, mut phones) = unpack(release);
+        let old = phones.home("cells");
+        let operator = Operator::load(&old.join(DESCRIPTION)).unwrap().unwrap();
+        let (_cell, address) = start_cell(folder.path(), |name| {
+            let kept: Kept =
+                kinfold::read_toml(&old.join(name).join("data/kept-layout.toml")).unwrap();
+            assert_eq!(&kept.layout, operator.layout());
+            let home = folder.path().join("today").join(name);
+            fs::rename(old.join(name).join("data"), home.join("data")).unwrap();
+            make_original(&home);
+        });
+        assert_refills(&mut phones, &address);
+    }
+}
+
+#[test]
+fn a_backup_of_cells_fills_an_empty_cell() {
+    for release in SINCE_0_10_0 {
+        let (folder, mut phones) = unpack(release);
+        let (cell, address) = start_cell(folder.path(), |_| {});
+        let backup = phones.home("cells/backup").display().to_string();
+        cell.run("", &["service", "restore", &backup, &config(&cell)]).unwrap();
+        assert_refills(&mut phones, &address);
+    }
+}
+
+#[test]
+fn a_drafts_backup_is_restored_with_its_printed_key() {
+    for release in SINCE_0_10_0 {
+        let (_folder, phones) = unpack(release);
+        let [file, key] =
+            ["draft.backup", "draft.key"].map(|it| phones.home(it).display().to_string());
+        phones.run("draft", &["init", "draft"]).unwrap();
+        phones.run("draft", &["restore", &file, &key]).unwrap();
+        let note = phones.command("draft").args(["get", "note"]).output().unwrap();
+        assert_eq!(note.stdout, b"drafted");
     }
 }

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-
-/// A question that has left the data folder may come back, so this many answers outlast theirs.
-const CLOSED_ANSWERS_MAX: usize = 16;
+use crate::limits::CLOSED_ANSWERS_MAX;
 
 /// One guardian's answers in one journal. A yes to a recovery is kept with its request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

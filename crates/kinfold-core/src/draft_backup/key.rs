@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::crypto::{DataKey, Rng, SigningSecret};
+use crate::limits::BACKUP_KEY_TEXT_BYTES_MAX;
 use crate::sign_in::token::Claims;
 use crate::text::{self, BASE32};
 use crate::{Error, Hash, Result};
@@ -18,8 +19,6 @@ pub const BACKUP_TOKEN_TYPE: &str = "kinfold-backup+jwt";
 const SECRET_BYTES: usize = 16;
 const SYMBOLS: usize = 32;
 const GROUP_SYMBOLS: usize = 4;
-/// Room for the words around a key. In this much text, a wrong place passes the checksum once in a million.
-const TEXT_BYTES_MAX: usize = 4 << 10;
 
 /// What opens a backup, and signs its owner in until the identity is founded.
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,8 +77,11 @@ impl FromStr for BackupKey {
     /// Forgives what [`text`] does, and a U for a V.
     fn from_str(pasted: &str) -> Result<Self> {
         let invalid = |why: &str| Error::Invalid(format!("this is not a valid backup key: {why}"));
-        if pasted.len() > TEXT_BYTES_MAX {
-            return Err(invalid(&format!("it is longer than {} KiB", TEXT_BYTES_MAX >> 10)));
+        if pasted.len() > BACKUP_KEY_TEXT_BYTES_MAX {
+            return Err(invalid(&format!(
+                "it is longer than {} KiB",
+                BACKUP_KEY_TEXT_BYTES_MAX >> 10
+            )));
         }
         let plain = Zeroizing::new(text::clean(pasted));
         let symbols = plain.chars().filter(|it| *it != '-').map(|it| match it {
@@ -178,6 +180,6 @@ mod tests {
     fn other_text_is_refused_with_its_cause() {
         assert!(error(" \r\n").contains("empty"));
         assert!(error(&format!("{}\n{}", printed(1), printed(2))).contains("several"));
-        assert!(error(&"a".repeat(TEXT_BYTES_MAX + 1)).contains("longer than 4 KiB"));
+        assert!(error(&"a".repeat(BACKUP_KEY_TEXT_BYTES_MAX + 1)).contains("longer than 4 KiB"));
     }
 }

@@ -197,11 +197,6 @@ impl Reader {
         Ok(())
     }
 
-    /// What has been read so far.
-    pub fn summary(&self) -> BackupSummary {
-        self.place.summary
-    }
-
     /// Fails unless the file was whole.
     pub fn finish(&self) -> Result<BackupSummary> {
         match self.place.has_ended {

@@ -4,13 +4,9 @@ use super::logs::{Lineage, SegmentIndex};
 use super::room::Offer;
 use super::{Admission, Branch, Giver, Journal, News, Place, Segment, Verdict};
 use crate::fact::Run;
-use crate::limits::STATEMENT_BYTES_MAX;
+use crate::limits::{LINEAGE_POSITIONS_MAX, STATEMENT_BYTES_MAX};
 use crate::rows::Rows;
 use crate::{FactId, Head, Result};
-
-/// If the lineages in a summary could take more positions than this, only the branch that grew
-/// last keeps its own there. They would otherwise grow with the square of the branches.
-const LINEAGE_POSITIONS_MAX: usize = 128 * 128;
 
 impl Journal {
     /// Checks and stores a run from a peer. `ids` are its facts' hashes.

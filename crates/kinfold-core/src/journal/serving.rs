@@ -1,16 +1,17 @@
-//! Choosing the runs that a peer lacks, and writing them out as they are stored.
+//! Choosing the runs that a peer lacks, and writing runs and statements out as they are stored.
 //!
 //! A returning guardian takes thousands of facts, so their bodies are copied once and never decoded.
 
 use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Away, Cut, Folded, Journal, Place, Supply};
+use super::{Away, Branch, Cut, Folded, Journal, Place, Supply};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES};
 use crate::ids::encode_into;
 use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL};
 use crate::patch::take_bytes;
 use crate::rows::{Rows, Table, missing};
+use crate::statement::Slot;
 use crate::wire::{Message, Unfinished};
 use crate::{FactId, Head, Lane, LogId, Result};
 
@@ -31,6 +32,15 @@ struct Stored<'a> {
     signature: &'a [u8],
 }
 
+/// A branch of which a peer lacks the facts from `next` on.
+struct Lacking {
+    /// The lowest goes first.
+    turn: (bool, bool, Lane, usize),
+    next: Place,
+    /// An ancestor of `next` that the peer lacked. Until that is sent, the row is not read again.
+    awaits: Option<Place>,
+}
+
 /// A [`FactBody`](crate::fact::FactBody) that is not copied.
 #[derive(Serialize, Deserialize)]
 enum Body<'a> {
@@ -40,6 +50,18 @@ enum Body<'a> {
 }
 
 impl Journal {
+    /// Appends the statement in `slot`, if there is one.
+    pub fn write_statement(&self, rows: &mut Rows, slot: Slot, out: &mut Vec<u8>) -> Result<()> {
+        if self.item(rows, slot)?.is_some() {
+            let stored = rows.bytes(&self.slot_key(slot))?.ok_or_else(missing)?;
+            let message = Unfinished::begin(out);
+            out.push(Message::STATEMENT);
+            out.extend_from_slice(&stored);
+            message.finish(out, false);
+        }
+        Ok(())
+    }
+
     /// Appends runs that a peer holding `theirs` can store, main lane first, and adds them to
     /// `theirs`. Stops once `out` has `end` bytes, and says whether nothing is left to send.
     /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set. If
@@ -54,30 +76,39 @@ impl Journal {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
-        let mut lacking = Vec::new();
-        'runs: loop {
-            lacking.clear();
-            for (tip, branch) in self.branches().filter(|(tip, _)| !theirs.has(*tip)) {
-                let next = Place { seq: theirs.get(tip.branch).max(branch.start) + 1, ..tip };
-                let LogId { seat, lane, .. } = branch.tip.log;
+        let lacks = |theirs: &Cut, branch: usize| {
+            let Branch { tip, start, .. } = &self.root.branches[branch];
+            let next = Place { branch, seq: theirs.get(branch).max(*start) + 1 };
+            let LogId { seat, lane, .. } = tip.log;
+            let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
+            (theirs.get(branch) < tip.seq && is_wanted && !self.root.pruned.has(next)).then(|| {
                 // What a removed device left unsettled goes last: a peer that is full stops at it.
                 let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
-                let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
-                if is_wanted && !self.root.pruned.has(next) {
-                    lacking.push((is_orphan, !branch.tip.log.is_spare(), lane, next));
-                }
-            }
+                // A spare log goes first, since it fits where the rest does not.
+                Lacking { turn: (is_orphan, !tip.log.is_spare(), lane, branch), next, awaits: None }
+            })
+        };
+        let branches = 0..self.root.branches.len();
+        let mut lacking = Vec::from_iter(branches.filter_map(|branch| lacks(theirs, branch)));
+        lacking.sort_by_key(|it| it.turn);
+        'runs: loop {
             if !lacking.is_empty() && (out.len() >= end || supply.has_stalled) {
                 return Ok(false);
             }
-            // A spare log goes first, since it fits where the rest does not.
-            lacking.sort_by_key(|(is_orphan, is_plain, lane, _)| (*is_orphan, *is_plain, *lane));
-            for (.., lane, next) in &lacking {
-                if is_small && *lane == Lane::Bulk {
+            for at in 0..lacking.len() {
+                let Lacking { turn: (_, _, lane, _), next, ref mut awaits } = lacking[at];
+                if is_small && lane == Lane::Bulk {
                     return Ok(false);
                 }
-                if let Some(last) = self.write_run((rows, supply), theirs, *next, joins, out)? {
+                if awaits.is_none_or(|ancestor| theirs.has(ancestor))
+                    && let Some(last) =
+                        self.write_run((rows, supply), theirs, (next, awaits), joins, out)?
+                {
                     theirs.raise(last);
+                    lacking.remove(at);
+                    if let Some(rest) = lacks(theirs, last.branch) {
+                        lacking.insert(lacking.partition_point(|it| it.turn < rest.turn), rest);
+                    }
                     continue 'runs;
                 }
                 if supply.wanted.is_some() || supply.has_stalled {
@@ -88,13 +119,13 @@ impl Journal {
         }
     }
 
-    /// Appends the run that begins at `next`, unless `theirs` lacks an ancestor of it, or `supply` its bodies.
+    /// Appends the run that begins at `next`, unless `supply` lacks its bodies, or `theirs` an ancestor, which it then `awaits`.
     /// Neighbours travel under the signature of the last one. Returns the place of its last fact.
     fn write_run(
         &self,
         (rows, supply): (&mut Rows, &mut Supply),
         theirs: &Cut,
-        next: Place,
+        (next, awaits): (Place, &mut Option<Place>),
         joins: bool,
         out: &mut Vec<u8>,
     ) -> Result<Option<Place>> {
@@ -124,7 +155,10 @@ impl Journal {
                     return Ok(false);
                 }
             } else {
-                if !theirs.covers(&self.unfold(&decode::<Folded>(stored.ancestors)?.0)?) {
+                let ancestors = self.unfold(&decode::<Folded>(stored.ancestors)?.0)?;
+                // The youngest branch is likely to be sent last.
+                *awaits = ancestors.places().filter(|place| !theirs.has(*place)).last();
+                if awaits.is_some() {
                     return Ok(false);
                 }
                 message = Some(Unfinished::begin(out));

@@ -14,12 +14,8 @@ const READS_MAX: usize = DEVICES_MAX;
 /// Why a bucket has not done what it was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Miss {
-    /// It is down or refuses, or is not the relay's bucket.
+    /// It is down, refuses, breaks off or is silent, or is not the relay's bucket. That shows no loss.
     OutOfReach,
-    /// A read has run out of time. That says nothing of its object, however often it happens.
-    Late,
-    /// It has begun to answer with the object, and has broken off at a byte that it does not give when asked again.
-    Short,
     /// It is the relay's bucket, and lacks those bytes.
     Lost,
 }
@@ -58,6 +54,10 @@ impl Supply {
     pub fn add(&mut self, read: Arc<Read>) {
         self.reads.truncate(READS_MAX - 1);
         self.reads.push_front(read);
+    }
+
+    pub fn drop_reads(&mut self) {
+        self.reads.clear();
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -291,7 +291,7 @@ impl Command {
                 let holdings = layout.holdings_where(|_, it| (it.cell, self.next_number()));
                 return Ok(Ok(Plan { holdings, ..layout.plan().clone() }));
             }
-            Goal::Await(keys) => return Ok(unless_present(layout.awaiting(keys))),
+            Goal::Await(keys) => return Ok(unless_present(layout.awaiting(keys, self.ballot.run))),
             Goal::StopAwaiting(key) => return layout.not_awaiting(*key).map(unless_present),
             Goal::Staff(staffing) => {
                 let plan = staffing.plan_after(layout)?;

@@ -6,7 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::refuse;
 use super::{Layout, Plan};
-use crate::{Config, Contact, JournalId, PeerKey, Result, mailboxes};
+use crate::{Config, Contact, Hash, JournalId, PeerKey, Result, mailboxes};
+
+/// What a service's first wait makes of its first generation. An import vouches for no other, since any other follows
+/// a loss, or a wait that named fewer old relays.
+pub(crate) const IMPORT_GENERATION: u64 = 2;
 
 /// A separate relay, or a service on PostgreSQL, that phones have used before this service.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +20,8 @@ pub struct OldRelay {
     pub key: PeerKey,
     /// Whether it may have mail that the cells lack. No answer is current meanwhile.
     pub is_awaited: bool,
+    /// What an import leaves with it, so that it comes across only once. No other service has the same, whatever its keys.
+    pub claim: Hash,
 }
 
 impl Layout {
@@ -26,7 +32,12 @@ impl Layout {
 
     /// Whether the relay with this key is awaited, or has been.
     pub fn imports(&self, key: PeerKey) -> bool {
-        self.plan().imports.iter().any(|it| it.key == key)
+        self.claim_on(key).is_some()
+    }
+
+    /// Its [claim](OldRelay::claim), if so.
+    pub fn claim_on(&self, key: PeerKey) -> Option<Hash> {
+        self.plan().imports.iter().find(|it| it.key == key).map(|it| it.claim)
     }
 
     /// The old relays on which phones have kept a journal's mailboxes, in the order of its slip's bits.
@@ -37,9 +48,15 @@ impl Layout {
     }
 
     /// The plan that awaits these relays too. It never awaits one a second time, since that one lacks all later saves.
-    pub(super) fn awaiting(&self, keys: &BTreeSet<PeerKey>) -> Plan {
+    /// A further one may have had saves that any mailbox lacks, so all get a new generation. `run` must be random.
+    pub(crate) fn awaiting(&self, keys: &BTreeSet<PeerKey>, run: u32) -> Plan {
         let (mut plan, new) = (self.plan().clone(), keys.iter().filter(|it| !self.imports(**it)));
-        plan.imports.extend(new.map(|&key| OldRelay { key, is_awaited: true }));
+        let claim = Hash::of("kinfold import claim", &(self.digest(), run));
+        plan.imports.extend(new.map(|&key| OldRelay { key, is_awaited: true, claim }));
+        if plan.imports != self.plan().imports {
+            let after = |last| if last == 1 { IMPORT_GENERATION } else { self.number() + 1 };
+            plan.holdings = self.holdings_where(|_, it| (it.cell, after(it.generation)));
+        }
         plan
     }
 

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changes::Staffing;
 pub use self::command::{Command, Goal, Step};
+pub(crate) use self::imports::IMPORT_GENERATION;
 pub use self::imports::OldRelay;
 pub use self::kept::{Change, Kept, Reply, Request};
 pub use self::lock::{Ballot, Pledge};

@@ -8,8 +8,7 @@ use super::net::Net;
 use super::net::addresses::Round;
 use super::net::passes::row;
 use super::net::path::CRAWL_BYTES;
-use crate::limits::NAME_BYTES_MAX;
-use crate::node::env::mailboxes::MAILBOXES_MAX;
+use crate::limits::{MAILBOXES_MAX, NAME_BYTES_MAX};
 use crate::sync::{CROWD_MS, Gate};
 use crate::{Contact, DialRank, Error, LinkId, Pass, PeerKey, Result};
 

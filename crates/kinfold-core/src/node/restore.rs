@@ -4,12 +4,17 @@
 //! call make the draft and save every value, so one flush has all of them or none.
 
 use super::Node;
-use super::owner::values::body::Value;
+use super::env::stretches::Imprint;
+use super::owner::values::body::{Mutation, Value};
 use super::owner::values::upload::Spool;
 use super::owner::values::write::{Lost, check_length, check_own_key};
+use crate::crypto::DataKey;
 use crate::draft_backup::pages::{Page, Reader};
+use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::decode;
 use crate::journal::{Journal, Shares};
+use crate::limits::CHUNK_BYTES;
+use crate::proposal::Span;
 use crate::rows::missing;
 use crate::{BackupKey, BackupSummary, Error, Lane, Phase, Result};
 
@@ -20,32 +25,81 @@ pub struct Restore {
     salt: [u8; 16],
     /// Large values, and small ones. In that order no fact names a parent, for which a full draft has no room.
     spools: [Option<Spool>; 2],
+    weight: Weight,
     failed: Option<Error>,
+}
+
+/// What the pages so far will count against an empty draft's quota. No save can be undone, so they must be known to fit.
+#[derive(Default)]
+struct Weight {
+    bytes: u64,
+    /// How many facts the bulk lane will have.
+    bulk_facts: u64,
+    /// The chunks of the last large value, until it is whole.
+    spans: Vec<Span>,
+}
+
+/// What encryption adds to a draft's fact. The quota is asked before that.
+const SEALING_BYTES: u64 = 2 + DataKey::OVERHEAD_BYTES as u64;
+
+impl Weight {
+    fn add(&mut self, page: &Page, imprint: Imprint) {
+        let write = |key, value| Mutation::encode(key, value, imprint, Some(&Vec::new())).len();
+        match page {
+            Page::Values(values) => {
+                values.iter().for_each(|(key, it)| self.add_fact(write(key, Value::Whole(it))));
+            }
+            Page::Chunk { key, bytes, chunk } => {
+                self.add_fact(chunk.len());
+                self.bulk_facts += 1;
+                Span::extend(&mut self.spans, self.bulk_facts);
+                if self.spans[0].count == bytes.div_ceil(CHUNK_BYTES as u64) {
+                    let spans = std::mem::take(&mut self.spans);
+                    self.add_fact(write(key, Value::Chunks { bytes: *bytes, spans }));
+                    self.bulk_facts += 1;
+                }
+            }
+            Page::First { .. } | Page::Last => {}
+        }
+    }
+
+    fn add_fact(&mut self, plain_bytes: usize) {
+        self.bytes += plain_bytes as u64 + SEALING_BYTES + FACT_OVERHEAD_BYTES;
+    }
 }
 
 impl Node {
     /// Starts to read a backup, on a phone that could create an identity or has an empty draft.
     pub fn begin_restore(&mut self, key: &BackupKey) -> Result<Restore> {
         self.has_draft_to_fill()?;
-        Ok(Restore { reader: Reader::new(key), salt: [0; 16], spools: [None, None], failed: None })
+        Ok(Restore {
+            reader: Reader::new(key),
+            salt: [0; 16],
+            spools: [None, None],
+            weight: Weight::default(),
+            failed: None,
+        })
     }
 
     /// Reads the next `bytes` of the file. After an error, the restore only repeats it.
     pub fn restore_piece(&mut self, restore: &mut Restore, bytes: &[u8]) -> Result<()> {
         let read = self.check_restore(restore).and_then(|()| {
-            restore.reader.read(bytes, |page, plain| match page {
-                Page::First { source, .. } => {
-                    restore.salt = source.salt;
-                    Ok(())
-                }
-                Page::Last => Ok(()),
-                Page::Values(values) => {
-                    values.iter().try_for_each(|(key, _)| check_own_key(key))?;
-                    self.owner().spool(&mut restore.spools[1], plain)
-                }
-                Page::Chunk { key, bytes, .. } => {
-                    check_own_key(key).and(check_length(*bytes))?;
-                    self.owner().spool(&mut restore.spools[0], plain)
+            restore.reader.read(bytes, |page, plain| {
+                restore.weight.add(page, self.env.imprint(self.env.now.wall_s));
+                match page {
+                    Page::First { source, .. } => {
+                        restore.salt = source.salt;
+                        Ok(())
+                    }
+                    Page::Last => Ok(()),
+                    Page::Values(values) => {
+                        values.iter().try_for_each(|(key, _)| check_own_key(key))?;
+                        self.owner().spool(&mut restore.spools[1], plain)
+                    }
+                    Page::Chunk { key, bytes, .. } => {
+                        check_own_key(key).and(check_length(*bytes))?;
+                        self.owner().spool(&mut restore.spools[0], plain)
+                    }
                 }
             })?;
             self.check_restore(restore)
@@ -92,7 +146,7 @@ impl Node {
             return Err(Error::Refused("this restore was interrupted: start it again".into()));
         }
         let (used_bytes, quota_bytes) = (0, Shares::of(&self.env.config.limits).quota_bytes);
-        match restore.reader.summary().bytes > quota_bytes {
+        match restore.weight.bytes > quota_bytes + SEALING_BYTES {
             true => Err(Error::Full { used_bytes, quota_bytes }),
             false => Ok(()),
         }

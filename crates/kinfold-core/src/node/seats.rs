@@ -1,12 +1,12 @@
 //! A phone's own keys and seats, and what every way of taking a seat has in common.
 
-use super::env::record::{CONTACTS_MAX, Record};
+use super::env::record::Record;
 pub(super) use super::recovery::check_not_holder;
 use super::{Env, Node};
 use crate::cards::{CardKey, SeatCard};
 use crate::crypto::{Signature, SigningSecret};
 use crate::journal::Journal;
-use crate::limits::NAME_BYTES_MAX;
+use crate::limits::{CONTACTS_MAX, NAME_BYTES_MAX};
 use crate::roster::Seat;
 use crate::{Card, Contact, Error, IdentityId, JournalId, PeerKey, Phase, Result, Role, SeatKey};
 

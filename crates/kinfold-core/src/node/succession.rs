@@ -13,15 +13,13 @@ use super::{Env, Node};
 use crate::chain::Beginning;
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
+use crate::limits::SUCCESSION_CLAIMS_MAX;
 use crate::rows::Rows;
 use crate::token::Claim;
 use crate::{
     Busy, Error, Event, FormerIdentity, Head, IdentityId, Invitation, JournalId, Key, Lane, Phase,
     Result, Role, Scope, Succeeded, Succession,
 };
-
-/// An invitation is passed by hand, and each claim adds about 170 bytes.
-const CLAIMS_MAX: usize = 4;
 
 /// What a device must hold before it copies.
 #[derive(Clone, Copy, PartialEq)]
@@ -159,7 +157,9 @@ impl Node {
     fn kept_claims(&mut self) -> Result<Vec<Claim>> {
         self.inspecting(|node, own| {
             let mut claims = Vec::new();
-            for kept in node.owner().entries(own, CLAIMS, "", None, CLAIMS_MAX, Scope::Latest)? {
+            for kept in
+                node.owner().entries(own, CLAIMS, "", None, SUCCESSION_CLAIMS_MAX, Scope::Latest)?
+            {
                 claims.extend(decode::<Claim>(&node.owner().value(own, &kept.versions[0])?));
             }
             Ok(claims)
@@ -195,7 +195,7 @@ impl Node {
         let Some(present) = device.map(|it| it.seat.key) else { return Ok(Vec::new()) };
         let vault = &self.env.vault;
         let later = vault.record(journal)?.seats.iter().rev().take_while(|it| **it != present);
-        let seats = [&present].into_iter().chain(later).take(CLAIMS_MAX);
+        let seats = [&present].into_iter().chain(later).take(SUCCESSION_CLAIMS_MAX);
         seats.map(|seat| Ok(Claim::new(claimed, id, vault.secret(*seat)?))).collect()
     }
 
@@ -502,7 +502,7 @@ impl Env {
 impl Invitation {
     /// Whether a present device of the `former` journal has claimed that this one succeeds it.
     fn is_by_device_of(&self, former: &Journal) -> bool {
-        self.claims.iter().take(CLAIMS_MAX).any(|claim| {
+        self.claims.iter().take(SUCCESSION_CLAIMS_MAX).any(|claim| {
             claim.former.identity == former.epoch.identity
                 && former.epoch.device(claim.seat).is_some()
                 && claim.is_genuine(self.journal)

@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::crypto::DataKey;
+use crate::limits::OPENED_PAGES_MAX;
 use crate::rows::RowKey;
-
-/// How many opened pages are kept, about 2 KiB each. They serve a map of 200,000 short keys.
-const KEPT_PAGES_MAX: usize = 128;
 
 pub(crate) struct Seal {
     pub key: DataKey,
@@ -27,7 +25,7 @@ impl Seal {
     /// When it is full, the last row goes. That is one of the lowest level, which is needed least.
     pub fn keep(&mut self, from: &RowKey, found: &(RowKey, Vec<u8>)) {
         self.kept.insert(from.clone(), found.clone());
-        if self.kept.len() > KEPT_PAGES_MAX {
+        if self.kept.len() > OPENED_PAGES_MAX {
             self.kept.pop_last();
         }
     }

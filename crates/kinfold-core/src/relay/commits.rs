@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use super::cache::Shared;
-use super::stake::{Outcome, Stake};
+use super::stake::{Outcome, Settled, Stake};
 use super::{Mailboxes, lock};
 use crate::{DiskError, Error, JournalId, Result, Time};
 
@@ -179,8 +179,9 @@ impl Mailboxes {
         }
         (queue.began_ms, queue.only) = (None, only);
         drop(queue);
+        let mut settled = Settled::default();
         for (id, (shared, stake)) in joined {
-            stake.settle(Outcome::Kept);
+            settled.join(stake.settle(Outcome::Kept));
             self.cache.release(id, shared);
         }
     }

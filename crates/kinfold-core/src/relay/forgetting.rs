@@ -5,16 +5,12 @@ mod tests;
 
 use super::{members, objects};
 use crate::journal::{Annex, Cut, Journal, Member, Place, STEP_BYTES, Work};
-use crate::limits::HEADS_MAX;
+use crate::limits::{HEADS_MAX, TAILS_MAX, UNPROVEN_HEADS_MAX};
 use crate::rows::{RowKey, Rows, Table};
 use crate::sync::Positions;
 use crate::{Head, Result};
 
 const SETTLED: Positions = Positions(Table::SaidSettled);
-/// A mailbox that starts again more often than this within one refill joins its two oldest tails.
-pub(super) const TAILS_MAX: u64 = 64;
-/// A further unproven head counts as missed.
-const UNPROVEN_MAX: usize = 64;
 
 /// Forgets the facts that are safe with the guardians, and that every member holds. One that has
 /// been silent for over `silent_s` does not count.
@@ -170,7 +166,7 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
         }
         let may_return = journal.highest(head.log) < head.seq
             && let_go.iter().any(|it| it.log == head.log && it.seq > head.seq);
-        if may_return && left.len() < UNPROVEN_MAX.min(HEADS_MAX - let_go.len()) {
+        if may_return && left.len() < UNPROVEN_HEADS_MAX.min(HEADS_MAX - let_go.len()) {
             left.push(head);
         } else {
             has_missed = true;

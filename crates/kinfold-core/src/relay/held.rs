@@ -135,15 +135,10 @@ impl Held {
             failed.extend((is_late || first.outcome() == Some(Outcome::Unknown)).then_some(*id));
             true
         });
-        failed.into_iter().for_each(|id| self.refuse_unreached((session, counters), id));
+        failed.into_iter().for_each(|id| self.refuse((session, counters), id, UNREACHED_MS));
     }
 
-    /// Says `busy` for a journal whose round has not ended, in place of all that is held of it.
-    pub fn refuse_unreached(&mut self, link: (&mut Session, &mut Counters), id: JournalId) {
-        self.refuse(link, id, UNREACHED_MS);
-    }
-
-    /// The same for any cause.
+    /// Says `busy` for a journal, in place of all that is held of it.
     pub fn refuse(
         &mut self,
         (session, counters): (&mut Session, &mut Counters),

@@ -141,8 +141,10 @@ impl Inbox {
         self.wake();
     }
 
+    /// The lock is free by then, since the link may run at once.
     pub fn wake(&self) {
-        lock(&self.0).waker.iter().for_each(Waker::wake_by_ref);
+        let waker = lock(&self.0).waker.clone();
+        waker.into_iter().for_each(Waker::wake);
     }
 
     /// Posts the answer to a push token.

@@ -9,6 +9,7 @@
 //! Only a handshake and a first mailbox show whether a phone has a backlog. Once those of phones that
 //! are then refused take more than a little of the relay's time, it turns the last ranks away unseen.
 
+pub(super) mod door;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use super::lock;
+use crate::limits::{PLACE_REFUSED_MAX, PLACE_WAITERS_MAX};
 use crate::sync::{BUSY_MS, Gate, TURN_MS};
 use crate::{DialRank, PeerKey};
 
@@ -31,15 +33,13 @@ const PLACE_OVERDUE_GAP_MS: u64 = 16_000;
 /// overload costs many guardians a few seconds, where it would keep the last ranks out until it ends.
 const SECOND_TRY_MS: u32 = 1_000;
 const SECOND_TRY_AHEAD_MS: u64 = 2 * SECOND_TRY_MS as u64 + WAIT_MS;
-/// For each place: the links that may wait, and those that may stay after they were refused.
-const PLACE_WAITERS_MAX: usize = 32;
-const PLACE_REFUSED_MAX: usize = 64;
 /// For each place: how many phones a second may be let in only to be sent off with the crowd.
 const PLACE_SENT_OFF_PER_S: u64 = 12;
 /// No phone is let in once the relay is this far ahead of that pace. The last ranks go first.
 const AHEAD_US_MAX: u64 = 40_000_000;
 
 pub(super) struct Line {
+    pub door: Arc<door::Door>,
     gate: Arc<Gate>,
     places: usize,
     is_of_service: bool,
@@ -109,7 +109,8 @@ pub(super) struct Ticket {
 
 impl Line {
     pub fn new(gate: Arc<Gate>, places: usize, is_of_service: bool) -> Arc<Self> {
-        Arc::new(Self { gate, places: places.max(1), is_of_service, state: Mutex::default() })
+        let (door, state) = Default::default();
+        Arc::new(Self { door, gate, places: places.max(1), is_of_service, state })
     }
 
     pub fn takes_dial(&self, rank: DialRank, now_ms: u64) -> bool {

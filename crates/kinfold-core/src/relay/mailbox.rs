@@ -520,6 +520,11 @@ impl Mailbox {
         if chain == 0 && journal.root.chain > 0 {
             self.found(rows, caller)?;
         }
+        if let Some(cell) = InCell::of(relay, now)
+            && (twinning::note_news_as_use(journal, rows, now)? || access == Access::Full)
+        {
+            self.note_use(rows, cell)?;
+        }
         if taken.has_stored || taken.has_stored_facts {
             if relay.twins.is_none() {
                 Gaps::count_version(rows, relay, now)?;

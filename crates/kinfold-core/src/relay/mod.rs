@@ -55,11 +55,15 @@ use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
 pub use self::passes::PassTerms;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) use self::push::letters;
 pub use self::push::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, Waking,
 };
 pub use self::twins::backups;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) use self::twins::messages_about_objects;
 #[cfg(feature = "puppets")]
 pub use self::twins::with_new_goods;
 pub use self::twins::{

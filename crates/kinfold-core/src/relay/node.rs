@@ -144,6 +144,11 @@ impl RelayNode {
         self.exchange.as_ref().map(|exchange| &*exchange.forwarder)
     }
 
+    /// The own key of the relay to which it forwards what a link says of journal `id`. That may be itself.
+    pub fn holder_of(&self, link: LinkId, id: JournalId) -> Option<PeerKey> {
+        self.exchange.as_ref()?.holder_of(link, id)
+    }
+
     /// What all its links share.
     pub fn mailboxes(&self) -> &Arc<Mailboxes> {
         &self.mailboxes

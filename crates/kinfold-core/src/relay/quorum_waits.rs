@@ -8,13 +8,12 @@ use serde::{Deserialize, Serialize};
 use super::Mailboxes;
 use crate::journal::{Journal, News, Place};
 use crate::layout::Site;
+use crate::limits::QUORUM_WAITS_MAX;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{LogId, Result, Time};
 
 /// Saves that follow a waiting one of the same log within this long are timed with it.
 const BURST_S: u64 = 60;
-/// Waits of one journal. Further saves are timed once there is room, from the last start.
-const WAITS_MAX: usize = 8;
 
 /// Who is told of waits, in seconds.
 pub(super) struct Timekeeper {
@@ -68,7 +67,7 @@ impl Mailboxes {
             };
             open.extend(since_s.map(|wall_s| Start { log, seq: tip.seq, wall_s }));
         }
-        open.truncate(WAITS_MAX);
+        open.truncate(QUORUM_WAITS_MAX);
         if open != before {
             rows.put(&row(), &open)?;
         }

@@ -3,6 +3,7 @@
 //! All that a relay does with a mailbox between two commits shares one [`Stake`]. On a lone relay that is kept by one
 //! sync, and in a cell by a round.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use super::{Inbox, lock};
@@ -35,6 +36,13 @@ struct Waiting {
     links: Vec<Arc<Inbox>>,
 }
 
+/// The links whose stakes have an outcome. Each is woken once, when this is dropped.
+///
+/// Whoever settles many stakes keeps it until the last, and lets go of any lock first. A guardian's link would
+/// otherwise run once for each ward, and wait for that lock each time.
+#[derive(Default)]
+pub(super) struct Settled(Vec<Arc<Inbox>>);
+
 impl Stake {
     pub fn outcome(&self) -> Option<Outcome> {
         lock(&self.0).outcome
@@ -65,31 +73,39 @@ impl Stake {
 
     /// Wakes a link once there is an outcome.
     pub fn tell(&self, link: &Arc<Inbox>) {
-        let mut state = lock(&self.0);
-        state.links.push(link.clone());
-        state.pass_on();
+        self.change(|state| state.links.push(link.clone()));
     }
 
     pub fn post(&self, posts: Vec<Post>) {
-        let mut state = lock(&self.0);
-        state.posts.extend(posts);
-        state.pass_on();
+        self.change(|state| state.posts.extend(posts));
     }
 
-    pub fn settle(&self, outcome: Outcome) {
-        let mut state = lock(&self.0);
-        state.outcome = Some(outcome);
-        state.pass_on();
+    pub fn settle(&self, outcome: Outcome) -> Settled {
+        self.change(|state| state.outcome = Some(outcome))
     }
-}
 
-impl Waiting {
-    fn pass_on(&mut self) {
-        let Some(outcome) = self.outcome else { return };
-        let posts = std::mem::take(&mut self.posts);
+    /// Passes on all that waits, if there is an outcome after `change`.
+    fn change(&self, change: impl FnOnce(&mut Waiting)) -> Settled {
+        let mut state = lock(&self.0);
+        change(&mut state);
+        let Some(outcome) = state.outcome else { return Settled::default() };
+        let posts = std::mem::take(&mut state.posts);
         if outcome == Outcome::Kept {
             posts.into_iter().for_each(|post| post());
         }
-        std::mem::take(&mut self.links).iter().for_each(|link| link.wake());
+        Settled(std::mem::take(&mut state.links))
+    }
+}
+
+impl Settled {
+    pub fn join(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+}
+
+impl Drop for Settled {
+    fn drop(&mut self) {
+        let mut woken = BTreeSet::new();
+        self.0.iter().filter(|link| woken.insert(Arc::as_ptr(link))).for_each(|link| link.wake());
     }
 }

@@ -5,9 +5,11 @@
 //! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays, or in 2 if its deletion waits too |
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
+//!
+//! A cell has only the first row, and its three relays must agree (`slip/lapse.rs`).
 
 use super::copies::Laggard;
-use super::idle::Idle;
+use super::idle::{Idle, LAG_IN_CELL_S};
 use super::mailbox::Replica;
 use super::members::SILENT_S_CRAMPED;
 use super::stake::Outcome;
@@ -62,7 +64,7 @@ impl Mailboxes {
             if std::mem::replace(&mut journal.dirty, was_dirty) != was_dirty {
                 rows.dirty = Dirty::Yes;
             }
-            Idle::note_asked(rows, now)
+            if self.is_alone() { Idle::note_use(rows, now) } else { Ok(()) }
         })?;
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
         if self.blocks_end((journal, rows), ask) {
@@ -236,14 +238,19 @@ impl Mailboxes {
             // Guardians that have yet to wake may find a cancel nowhere else.
             let unasked_s_max = match has_moved && !journal.is_opposed(rows)? {
                 true if journal.deletion().is_some() => UNASKED_S_DELETING,
-                _ if is_cramped => SILENT_S_CRAMPED,
+                _ if is_cramped && self.is_alone() => SILENT_S_CRAMPED,
                 true => UNASKED_S_MOVED,
                 false => UNASKED_S_MAX,
             };
-            // A twin would give it back, or would confirm a round without what it has confirmed before.
-            Ok(self.twins.is_none()
-                && !mailbox.has_listeners()
-                && Idle::seconds(rows, now)? > unasked_s_max)
+            // A cell keeps the slip and the commits of a deletion, so that no old disk or backup undoes either.
+            let may_go = self.is_alone() || (journal.root.chain > 0 && !journal.epoch.has_ended());
+            let unasked_s_max = unasked_s_max + if self.is_alone() { 0 } else { LAG_IN_CELL_S };
+            let is_idle =
+                may_go && !mailbox.has_listeners() && Idle::seconds(rows, now)? > unasked_s_max;
+            if is_idle {
+                mailbox.mark_idle((journal, rows), (self, now))?;
+            }
+            Ok(is_idle && self.is_alone())
         })?;
         if is_forgotten && has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
     }

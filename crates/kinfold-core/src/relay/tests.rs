@@ -3,6 +3,7 @@
 mod backlogs;
 mod pace;
 mod slow_readers;
+mod wakes;
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};

@@ -158,6 +158,7 @@ impl Visit {
         let only_asks =
             |(_, messages): &Batch| messages.iter().all(|it| matches!(it, Message::Ask(_)));
         let is_few = batches.iter().filter(|it| only_asks(it)).count() <= HURRIED_JOURNALS_MAX;
+        let threshold = self.relay.line.door.threshold(now.monotonic_ms);
         for batch in batches {
             self.put_off_bytes += batch.1.len() * MESSAGE_BYTES;
             self.unconfirmed_bytes += MESSAGE_BYTES;
@@ -165,7 +166,7 @@ impl Visit {
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
             let (id, messages) = batch;
-            self.line_up(Arrived { id, messages, is_hurried, offset }, now);
+            self.line_up(Arrived { id, messages, is_hurried, offset }, threshold, now);
         }
     }
 

@@ -9,7 +9,7 @@ use crate::agreement::Closings;
 use crate::cards::SeatCard;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
-use crate::limits::{EPOCH_PROPOSALS_MAX, HOLDERS_MAX, Limits};
+use crate::limits::{LOOK_UP_CLOSINGS_MAX, LOOK_UP_WORDS_MAX, Limits};
 use crate::roster::Seat;
 use crate::statement::{Body, Statement};
 use crate::sync::{Gate, Session};
@@ -19,10 +19,6 @@ use crate::{
     Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
 };
 
-/// No replica holds more closings of one epoch, even if every guardian has signed several.
-const CLOSINGS_MAX: usize = 2 * HOLDERS_MAX * HOLDERS_MAX;
-/// No mailbox holds more words or revocations: one for each holder, each leaver, and each seat that is proposed.
-const SAID_MAX: usize = (2 + EPOCH_PROPOSALS_MAX) * HOLDERS_MAX;
 /// The pause before dialling a service again, after one of its relays has sent the inquiry away.
 const ELSEWHERE_MS: u32 = 100;
 
@@ -241,7 +237,7 @@ impl Inquiry {
 
     fn keep<T>(&mut self, item: T, list: fn(&mut Said) -> &mut Vec<T>) -> Next {
         let list = list(&mut self.said);
-        if list.len() >= SAID_MAX {
+        if list.len() >= LOOK_UP_WORDS_MAX {
             return self.end(Answer::Bad);
         }
         list.push(item);
@@ -249,7 +245,7 @@ impl Inquiry {
     }
 
     fn take_closing(&mut self, closing: Statement) -> Next {
-        if self.proof.len() >= CLOSINGS_MAX || !self.marks.is_empty() {
+        if self.proof.len() >= LOOK_UP_CLOSINGS_MAX || !self.marks.is_empty() {
             return self.end(Answer::Bad);
         }
         self.proof.push(closing);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::Beginning;
 use crate::ids::{decode, encode};
+use crate::limits::TRAIL_EPOCHS_MAX;
 use crate::roster::Epoch;
 use crate::{Error, Hash, IdentityId, JournalId, PeerKey, Result};
 
@@ -16,8 +17,6 @@ use crate::{Error, Hash, IdentityId, JournalId, PeerKey, Result};
 const PREFIX: &str = "kinfold-keys-2.";
 /// That of 0.8.0, which names mailboxes in place of a [`Trail`].
 const PREFIX_1: &str = "kinfold-keys-1.";
-/// A trail takes 8 bytes for each epoch. A rival chain that ends further back is doubted, and not refused.
-const TRAIL_EPOCHS_MAX: usize = 4096;
 
 /// The last epoch that a look-up verified. Store its text form where nobody else can change it.
 /// It shows the guardians' phone keys, so do not serve it.

@@ -33,8 +33,8 @@ pub(crate) use self::order::{Arrivals, Awaited};
 pub(crate) use self::positions::Positions;
 pub(crate) use self::quota::Quota;
 pub(crate) use self::seatings::{
-    PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, proposed_phones,
-    seatings_of, unnamed_phones,
+    PAGE_JOURNALS, disowning, named_phones, newcomer_phones, proposed_phones, seatings_of,
+    unnamed_phones,
 };
 pub(crate) use self::session::{Aside, Batch, CREDIT_BYTES_MIN, Session, Turn};
 pub(crate) use self::shelves::next_page;

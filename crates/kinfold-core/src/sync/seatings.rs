@@ -1,6 +1,7 @@
 //! Which seats of a journal name a phone, for a phone whose stale vault has forgotten them (R15).
 
 use crate::journal::{Journal, News};
+use crate::limits::SEATINGS_MAX;
 use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::Rows;
@@ -10,8 +11,6 @@ use crate::{PeerKey, Result};
 
 /// How many journals one answer covers.
 pub(crate) const PAGE_JOURNALS: usize = 16;
-/// The most seats that an answer names in one journal: a roster's, and those of open changes.
-pub(crate) const SEATINGS_MAX: usize = 8;
 
 /// The seats of `phone` that it has not disowned, or `None` if the journal does not name it at all.
 pub(crate) fn seatings_of(

@@ -191,14 +191,15 @@ impl Transfer {
         while out.len() < end
             && let Some(slot) = self.slots.pop_front()
         {
-            match journal.statement(rows, slot)? {
-                None => {}
-                Some(Statement { body: Body::Receipt { logs, heads }, .. })
-                    if withholds
-                        && logs != Logs::Main
-                        && !self.brings(journal, rows, &heads)? => {}
-                Some(statement) => Message::Statement(statement).write(out),
+            if withholds
+                && let Some(Statement { body: Body::Receipt { logs, heads }, .. }) =
+                    journal.statement(rows, slot)?
+                && logs != Logs::Main
+                && !self.brings(journal, rows, &heads)?
+            {
+                continue;
             }
+            journal.write_statement(rows, slot, out)?;
         }
         if out.len() >= end {
             return Ok(false);

@@ -108,6 +108,11 @@ impl MemoryDisk {
         (rows.len(), rows.iter().map(|(key, cell)| key.len() + cell.value.len()).sum())
     }
 
+    /// How many ranges of rows have been visited.
+    pub fn visits(&self) -> usize {
+        self.lock().visits
+    }
+
     /// Rises whenever what is durable changes.
     pub fn version(&self) -> u64 {
         self.lock().version
@@ -212,7 +217,9 @@ impl Store for MemoryDisk {
     }
 
     fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
-        for (key, cell) in between(&self.lock().now.rows, from, to) {
+        let mut disk = self.lock();
+        disk.visits += 1;
+        for (key, cell) in between(&disk.now.rows, from, to) {
             if !visit(key, cell.read()?) {
                 break;
             }
@@ -354,6 +361,7 @@ struct Disk {
     unsynced: Vec<(Edition, Vec<Undo>)>,
     awaits_entry: bool,
     version: u64,
+    visits: usize,
     full: bool,
     fault: Option<Fault>,
     failed: Option<DiskError>,

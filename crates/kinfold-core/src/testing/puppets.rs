@@ -66,7 +66,7 @@ pub struct Call {
     pub phone: SigningSecret,
     /// What it has sent and received.
     pub counters: Counters,
-    /// Whether it dials again after `Elsewhere`, which a new layout causes. If not, that is an error.
+    /// Whether it dials again after `Elsewhere`, which a new layout or a fault causes. If not, that is an error.
     pub dials_again: bool,
     session: Session,
     /// The journals that it has yet to fetch, and those of them that were answered `busy`.
@@ -148,13 +148,23 @@ impl Band {
     pub fn fetch(&mut self, guardian: usize) -> Call {
         let mut call = self.rehearse(guardian, 0);
         call.sign();
-        for Journal { tip, held, .. } in &mut self.journals {
-            held[guardian] = tip.map(|(head, _)| head);
-        }
+        self.note_held(guardian);
         call
     }
 
-    /// The same, but the guardian then forgets it, so that few bands can play a large crowd. The
+    /// Has a guardian hold all facts.
+    pub fn note_held(&mut self, guardian: usize) {
+        for Journal { tip, held, .. } in &mut self.journals {
+            held[guardian] = tip.map(|(head, _)| head);
+        }
+    }
+
+    /// The call in which a guardian only asks, and gives no receipts.
+    pub fn compare(&self, guardian: usize) -> Call {
+        Call { unsigned: Vec::new(), ..self.rehearse(guardian, 0) }
+    }
+
+    /// Like [`fetch`](Self::fetch), but the guardian then forgets it, so that few bands can play a large crowd. The
     /// relay must check and store the receipts of each higher `round`.
     pub fn rehearse(&self, guardian: usize, round: u64) -> Call {
         let mut call = Call::new(phone(self.number, DEVICES + guardian));
@@ -195,7 +205,7 @@ impl Call {
     /// Its rank with this luck: ahead of all guardians, unless it is one.
     pub fn dial_rank(&self, luck: u8) -> DialRank {
         let has_receipts = matches!(self.gifts.first(), Some((_, Message::Statement(_))));
-        DialRank::new(self.unsigned.is_empty() && !has_receipts, luck)
+        DialRank::new(self.unsigned.is_empty() && !has_receipts && self.fetches.len() <= 1, luck)
     }
 
     /// The frames to send now. Times count from the start of the call.
@@ -373,6 +383,8 @@ impl Call {
                 self.counters.busy_received += 1;
                 (self.is_turned_away, self.retry_ms) = (true, retry_ms);
             }
+            // A round has failed, with news for which a puppet does not stay.
+            (Message::Missed, _) if self.dials_again => {}
             (message, _) => return Err(format!("{id:?} was answered {message:?}")),
         }
         Ok(())

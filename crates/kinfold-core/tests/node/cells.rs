@@ -1,6 +1,6 @@
 //! Three relays that are twins. The cluster audits every frame that they send to a phone.
 
-mod phones;
+pub mod phones;
 
 use itertools::Itertools;
 use kinfold_core::cluster::{Compared, Host, SITES, SiteHealth};
@@ -115,6 +115,20 @@ fn twins_whose_link_fails_one_way_go_on_through_the_third() {
     world.run_for(200);
     world.only(&[SECOND]);
     assert_eq!(world.get(SECOND, "note", Scope::Latest).unwrap(), [b"one"]);
+}
+
+#[test]
+fn with_guardians_behind_a_failed_link_a_save_and_a_vote_take_a_minute_each_way() {
+    let mut world = founded();
+    world.only(&[]);
+    world.peers[OWNER].prefers = Some(TWINS[0]);
+    GUARDIANS.into_iter().for_each(|phone| world.peers[phone].prefers = Some(TWINS[1]));
+    world.only(&[&[OWNER], &GUARDIANS[..]].concat());
+    world.set_parted(TWINS[0], TWINS[1], true);
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    let save = world.put(OWNER, "note", b"one");
+    world.run_for(120_000);
+    assert!(world.acked(OWNER, save) && world.done(OWNER, rotation));
 }
 
 #[test]

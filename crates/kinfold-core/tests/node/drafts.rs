@@ -276,14 +276,21 @@ fn the_backup_of_a_brimful_draft_fits_the_same_quota() {
 }
 
 #[test]
-#[should_panic = "the draft is gone"]
-fn known_issue_a_backup_that_just_does_not_fit_leaves_an_empty_draft_alone() {
+fn a_backup_that_just_does_not_fit_leaves_an_empty_draft_alone() {
     let mut world = draft();
     let (file, saved) = (back_up(&mut world), values(&mut world, OWNER));
-    world.set_quota(&[NEW], saved.values().flatten().count() as u64);
     let journal = world.call(NEW, Node::create_identity).unwrap();
-    assert!(matches!(restore(&mut world, &key(1), &file), Err(Error::Full { .. })));
-    assert_eq!(world.own(NEW), Some(journal), "the draft is gone");
+    let value_bytes = saved.values().flatten().count() as u64;
+    let fits = (value_bytes..).find(|quota| {
+        world.set_quota(&[NEW], *quota);
+        let restored = restore(&mut world, &key(1), &file);
+        assert_eq!(world.own(NEW), Some(journal), "the draft is gone");
+        !matches!(restored, Err(Error::Full { .. }))
+    });
+    assert!(values(&mut world, NEW) == saved);
+    world.journal = journal;
+    assert!(fits.unwrap() > value_bytes, "its facts were not weighed");
+    assert!(fits.unwrap() <= world.status(NEW).bytes, "it was refused though it fitted");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use kinfold_core::crypto::SigningSecret;
 use kinfold_core::limits::Limits;
 use kinfold_core::*;
 
+use crate::cells;
 use crate::world::*;
 
 const CELLS: usize = 3;
@@ -101,6 +102,59 @@ fn a_cell_that_has_lost_its_relay_in_one_site_is_reached_in_the_next() {
     all_save(&mut world, &OWNERS, b"note", 200);
     assert!(counts(&world).iter().any(|it| it.far_legs > 0));
     assert!(counts(&world).iter().all(|it| it.failed_links == 0));
+}
+
+#[test]
+fn a_relay_that_is_being_refilled_passes_its_phones_to_its_twins() {
+    let mut world = service();
+    world.only(&[]);
+    (0..PHONES).for_each(|phone| world.peers[phone].prefers = Some(PHONES));
+    world.kill(PHONES);
+    world.peers[PHONES].disk.wipe();
+    // So it cannot end its refill, and takes 2 s to find that out.
+    world.set_parted(PHONES + 2, PHONES, true);
+    world.restart(PHONES);
+    world.run_for(300);
+    everyone().into_iter().for_each(|phone| world.set_online(phone, true));
+    all_save(&mut world, &OWNERS, b"note", 500);
+    let ForwardCounts { own_legs, far_legs, .. } = counts(&world)[0];
+    assert!(own_legs == 0 && far_legs > 0, "{own_legs} and {far_legs}");
+}
+
+#[test]
+fn with_a_site_away_and_another_put_back_both_relays_serve_and_guardians_end_the_doubt() {
+    let [old, _, sure] = cells::TWINS;
+    let (mut world, fillers) = (cells::founded(), &GUARDIANS[..3]);
+    let disk = world.peers[old].disk.snapshot();
+    world.only(&[]);
+    world.set_site(2, SiteHealth::Cut);
+    ROSTER.into_iter().for_each(|phone| world.peers[phone].prefers = Some(old));
+    let save = world.put(OWNER, "note", b"one");
+    world.only(&[&[OWNER], fillers].concat());
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    world.set_site(1, SiteHealth::Down);
+    world.kill(old);
+    world.peers[old].disk.restore_everything(&disk);
+    world.restart(old);
+    world.set_site(2, SiteHealth::Up);
+    // The guardians are to speak through both.
+    world.peers[fillers[1]].prefers = Some(sure);
+    world.run_for(10_000);
+
+    let syncs = |world: &mut World| {
+        world.only(&[]);
+        cells::phones::sync(world, SECOND);
+        world.run_for(10_000);
+        cells::phones::is_caught_up(world, SECOND)
+    };
+    assert!(!syncs(&mut world));
+    fillers.iter().for_each(|phone| cells::phones::sync(&mut world, *phone));
+    world.run_for(10_000);
+    assert!(syncs(&mut world));
+    assert_eq!(world.get(SECOND, "note", Scope::Latest).unwrap(), [b"one"]);
+    let ForwardCounts { own_legs, far_legs, .. } = counts(&world)[0];
+    assert!(own_legs > 0 && far_legs == 0, "one relay has all the phones");
 }
 
 #[test]

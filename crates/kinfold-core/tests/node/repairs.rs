@@ -1,6 +1,7 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
 mod counts;
+mod dismissed;
 mod model;
 mod remainders;
 mod returning;

@@ -96,14 +96,16 @@ fn strays_are_condemned(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for (relay, bucket) in buckets(trial) {
             let (host, now) = (&trial.world.peers[relay], trial.world.time(relay));
             let Some(node) = host.relay.as_ref().filter(|_| host.online) else { continue };
-            let mut strays = Vec::from_iter(bucket.uncondemned().into_keys().map(|(_, name)| name));
+            let mut strays = Vec::from_iter(bucket.uncondemned().into_keys());
             let named = BTreeSet::from_iter(
                 twins(trial, relay).chain([relay]).flat_map(|it| named(trial, it)),
             );
-            strays.retain(|name| bucket.has_written(name) && !named.contains(name));
+            strays.retain(|(_, name)| bucket.has_written(name) && !named.contains(name));
             if !strays.is_empty() {
                 node.mailboxes().tend(now)?;
-                node.mailboxes().note_listed(trial.journal, &strays, now)?;
+                for &(journal, name) in &strays {
+                    node.mailboxes().note_listed(journal, &[name], now)?;
+                }
                 trial.world.stir(relay);
                 left = Some(format!("{} keeps the stray objects {strays:?}", trial.name(relay)));
             }

@@ -79,7 +79,11 @@ pub(super) fn finish(trial: &mut Trial<'_>) -> Result<()> {
                 break;
             }
             if !trial.world.is_commanding() {
-                if !fits_in_one_cell(trial) {
+                let is_for_room = matches!(
+                    trial.world.command_outcome(),
+                    Some(Err(why)) if why.to_string().contains("has no room")
+                );
+                if is_for_room && !fits_in_one_cell(trial) {
                     trial.count("move_refused", 1);
                     break;
                 }

@@ -54,6 +54,8 @@ const GATES_PORT_STEP: u16 = 1;
 const PHONES_PORT_STEP: u16 = 2;
 /// How long the last gate stays open for machines that are just making their connection again.
 const LINGER: Duration = Duration::from_secs(2);
+/// How many of a service's addresses one host's phones know. A contact has no room for hundreds.
+const KNOWN_MAX: usize = 5 * SITES;
 
 /// The arguments of `fleet machine`.
 #[derive(Debug, clap::Args)]
@@ -134,6 +136,11 @@ async fn play(options: Options) -> anyhow::Result<()> {
     let storms = scenario.phases.iter().any(|it| matches!(it, scenario::Phase::Storm(_)));
     ensure!(relays > 0 || !storms, "a storm needs relays, where its backlog waits");
     ensure!(relays >= SITES * cells, "{cells} cells need `--relays {}` or more", SITES * cells);
+    let has_forwarders = cells > 0 && relays > SITES * cells;
+    ensure!(
+        has_forwarders || !scenario.only_forwarders,
+        "`only_forwarders` needs `--relays` beyond those of the cells"
+    );
     let needs_cells = "`cold`, `outage` and [relay] are for a service, and need --cells";
     ensure!(cells > 0 || !scenario.needs_service(), needs_cells);
     let servers = service::servers(cells, relays.min(machines)).len();
@@ -187,9 +194,10 @@ impl Machine {
         let fresh = Figures { index, machines, relays, cells, absent, ..Figures::default() };
         let contact = |(relay, addresses): (usize, &[(String, u16)])| Contact {
             key: PeerKey(relay_secret(&scenario, relay).public()),
-            address: Some(addresses.iter().map(|it| address(it, 0)).join("+")),
+            address: Some(known(addresses, index).map(|it| address(it, 0)).join("+")),
         };
-        let of_relays = &addresses[servers.len() - relays..servers.len()];
+        let dialled = relays - if scenario.only_forwarders { SITES * cells } else { 0 };
+        let of_relays = &addresses[servers.len() - dialled..servers.len()];
         let of_each = of_relays.chunks(if cells == 0 { 1 } else { relays });
         Ok(Self {
             relays: of_each.enumerate().map(contact).collect(),
@@ -215,6 +223,12 @@ impl Machine {
             _ => service::run(&self, &service::layout(&self.servers, &self.addresses)?).await,
         }
     }
+}
+
+/// The addresses that the machine `index` gives its phones. Machines take turns, as a name's answers would.
+fn known<T>(addresses: &[T], index: usize) -> impl Iterator<Item = &T> {
+    let count = addresses.len().min(KNOWN_MAX);
+    addresses.iter().cycle().skip(index * count).take(count)
 }
 
 fn address((host, port): &(String, u16), port_step: u16) -> String {
@@ -245,4 +259,18 @@ fn read_addresses(path: &Path) -> anyhow::Result<Vec<(String, u16)>> {
     addresses
         .map(|it| split(it).with_context(|| format!("{path:?}: {it:?} is not HOST:PORT")))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_share_many_relays_evenly_and_each_knows_all_sites() {
+        let relays = Vec::from_iter(0..18);
+        let counts = (0..6).flat_map(|host| known(&relays, host)).counts();
+        assert_eq!(Vec::from_iter(counts.into_values()), [5; 18]);
+        assert_eq!(known(&relays, 1).counts_by(|relay| relay % SITES)[&2], 5);
+        assert!(known(&relays[..4], 7).eq(&relays[..4]));
+    }
 }

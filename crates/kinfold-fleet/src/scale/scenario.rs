@@ -51,6 +51,9 @@ pub struct Scenario {
     pub patience_s: u64,
     /// Added to the settings of each relay of a service.
     pub relay: toml::Table,
+    /// Phones dial only the relays that are in no cell. That spares a cell's machines the phones' many small packets.
+    /// It is off, since it needs further machines. Turn it on where packets are dear (journal/cells-at-scale.md).
+    pub only_forwarders: bool,
     /// What follows set-up.
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -178,6 +181,7 @@ impl Default for Scenario {
             lead_s: 10,
             patience_s: 45,
             relay: toml::Table::new(),
+            only_forwarders: false,
             phases: Vec::new(),
         }
     }

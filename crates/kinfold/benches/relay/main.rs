@@ -7,6 +7,7 @@
 //!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM [CELLS]]]
 //!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [CELLS]]]
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
+//!     cargo bench -p kinfold --bench relay -- burst GUARDIANS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!     cargo bench -p kinfold --bench relay -- backup [MAILBOXES [FACTS_IN_EACH]]
 //!     cargo bench -p kinfold --bench relay -- crowd [DEVICES]
@@ -19,6 +20,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bare;
+mod burst;
 mod cell;
 mod costs;
 mod load;
@@ -112,6 +114,12 @@ fn main() {
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+    if let [word, guardians, program] = &arguments[..]
+        && word == "burst"
+    {
+        let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
+        return bench.burst(number(guardians), program.as_ref());
+    }
     // In a brief run the relay and the load may share cores.
     let cores = cores.repeat(size(1, 2 * RELAY_CORES_MAX));
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");

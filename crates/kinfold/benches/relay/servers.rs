@@ -31,7 +31,7 @@ pub struct Used {
 }
 
 impl Servers {
-    /// With the `kinfold` program it is a service. A relative path starts from the workspace.
+    /// With the `kinfold` program it is a service.
     pub fn start(bench: &Bench, program: Program) -> Self {
         let Some((program, cells)) = program else {
             let start = |name| bench.start_in(bench.home.join(name), true, 1);
@@ -39,8 +39,7 @@ impl Servers {
         };
         // Under root, 0.9.0 runs its databases as another user.
         set_permissions(&bench.home, Permissions::from_mode(0o711)).unwrap();
-        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
-        let start = || Sites::start(program, bench.home.join("service"), cells);
+        let start = || Sites::start(program, bench.home.join("service"), cells, SITES * cells);
         Self::Service(bench.on_cores(RELAY_CORES_MAX, start))
     }
 

@@ -13,6 +13,7 @@ use kinfold::Contact;
 use kinfold_fleet::relaying::SITES;
 use kinfold_fleet::sites::family;
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use serde_json::Value;
 
 /// Three larger caches would hold all that the benchmark stores.
@@ -28,10 +29,12 @@ pub struct Sites {
 }
 
 impl Sites {
-    pub fn start(program: PathBuf, dir: PathBuf, cells: usize) -> Self {
+    /// A relative path starts from the workspace. The relays beyond three for each cell only forward.
+    pub fn start(program: &Path, dir: PathBuf, cells: usize, relays: usize) -> Self {
+        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
         let mut command = Command::new(&program);
         command.args(["fleet", "sites", "--until-stdin-ends"]).arg(&dir);
-        command.args(["--cells", &cells.to_string(), "--relays", &(SITES * cells).to_string()]);
+        command.args(["--cells", &cells.to_string(), "--relays", &relays.to_string()]);
         let mut launcher = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let ready = BufReader::new(launcher.stdout.take().unwrap()).lines().next();
         let contact = ready.expect("the service did not start").unwrap().parse().unwrap();
@@ -50,6 +53,10 @@ impl Sites {
         Contact { address: self.contact.addresses().nth(site).map(Into::into), ..self.contact }
     }
 
+    pub fn contact_of(&self, relay: usize) -> Contact {
+        Contact { address: self.settings(relay)["listen"].as_str().map(Into::into), ..self.contact }
+    }
+
     /// Starts the relays afresh. A database's next write to each page then logs all of it, as most do in a large cell.
     pub fn restart(&self) {
         let relays = Vec::from_iter(self.wardens("relay-").into_iter().flat_map(family::children));
@@ -66,6 +73,18 @@ impl Sites {
     /// The CPU time of each server whose name begins with `prefix`.
     pub fn cpu_seconds(&self, prefix: &str) -> Vec<f64> {
         self.wardens(prefix).into_iter().map(family::cpu_seconds).collect()
+    }
+
+    /// Keeps all threads of one relay on one core.
+    pub fn pin(&self, relay: usize, core: usize) {
+        let mut set = CpuSet::new();
+        set.set(core);
+        for id in self.wardens(&format!("relay-{relay}")).into_iter().flat_map(family::children) {
+            for thread in fs::read_dir(format!("/proc/{id}/task")).unwrap().flatten() {
+                let thread = Pid::from_raw(thread.file_name().to_string_lossy().parse().unwrap());
+                sched_setaffinity(thread, &set).unwrap();
+            }
+        }
     }
 
     /// `fate` is a word of `fleet site`.

@@ -13,6 +13,7 @@ use object_store::client::{
 
 use super::pages::{self, Signer};
 use super::progress::Progress;
+use super::trouble;
 
 /// A client that mends or refuses what a server says in another way than Amazon.
 #[derive(Clone, Debug)]
@@ -35,6 +36,14 @@ impl HttpService for Interpreter {
         let range = request.headers().get(RANGE).and_then(range_in);
         let marker = self.1.ask_by_marker(&mut request).await?;
         let answer = self.0.call(request).await?;
+        if is_get && range.is_some() && answer.status() == StatusCode::NOT_FOUND {
+            let (head, body) = answer.into_parts();
+            let body = body.bytes().await?;
+            let is_clear = says_no_such_object(&String::from_utf8_lossy(&body));
+            return is_clear
+                .then(|| HttpResponse::from_parts(head, body.into()))
+                .ok_or_else(foreign);
+        }
         if !is_get || answer.status() != StatusCode::OK {
             return Ok(answer);
         }
@@ -65,6 +74,11 @@ impl HttpService for Interpreter {
         head.headers.insert(CONTENT_LENGTH, range.len().into());
         Ok(HttpResponse::from_parts(head, whole.slice(range).into()))
     }
+}
+
+/// Whether a 404 for a part of an object shows a loss. A gateway has pages of its own with that status.
+fn says_no_such_object(body: &str) -> bool {
+    body.is_empty() || !["", "NoSuchBucket"].contains(&trouble::code_in(body))
 }
 
 fn range_in(header: &HeaderValue) -> Option<Range<usize>> {

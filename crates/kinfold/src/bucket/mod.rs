@@ -296,17 +296,12 @@ impl Client {
 
     /// An object is lost only if the bucket says so twice, and has its marker in between.
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
-        let miss = |trouble| match trouble {
-            Trouble::Silent => Miss::Late,
-            Trouble::Short => Miss::Short,
-            _ => Miss::OutOfReach,
-        };
         let counts = &self.shared.counts;
         counts.reads.fetch_add(1, Relaxed);
-        let mut read = self.read_part(&path, range.clone()).await.map_err(miss)?;
+        let mut read = self.read_part(&path, range.clone()).await?;
         if read.is_none() {
             self.find_marker().await?;
-            read = self.read_part(&path, range).await.map_err(miss)?;
+            read = self.read_part(&path, range).await?;
         }
         let Some(bytes) = read else {
             counts.missing.fetch_add(1, Relaxed);
@@ -470,7 +465,14 @@ impl Bucket for Client {
             return Err(Miss::OutOfReach);
         }
         let nothing = self.journal_path(id).join("none");
-        self.shared.runtime.block_on(self.read_part(&nothing, 0..1))?;
+        let store = self.shared.runtime.block_on(self.objects())?;
+        // Any 404 will do, or a server whose words for that are never clear would have no lost object refilled.
+        self.wait(async {
+            match store.get(&nothing).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                answer => answer.map(drop),
+            }
+        })?;
         Ok(self.check()?)
     }
 

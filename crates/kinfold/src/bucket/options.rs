@@ -10,6 +10,7 @@ use kinfold_core::Keep;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::{CredentialProvider, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, Url};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -45,6 +46,8 @@ pub struct BucketOptions {
     /// For how long facts are kept: [`Keep::Always`].
     pub keep: Keep,
     /// Whether a rule of the bucket soon erases old versions, so that it may keep them: false.
+    /// With it, deletions go on in a bucket with versions. It is off since, without that rule, a deleted
+    /// identity's bytes would stay. Set it once the rule is there (journal/switches.md).
     pub versions_expire: bool,
 }
 
@@ -106,6 +109,8 @@ impl BucketOptions {
             .user_agent("kinfold")
             .https_only(!is_plain)
             .http1_only()
+            // Another server would get the session token, and its 404 would count as a loss.
+            .redirect(Policy::none())
             .dns_resolver(Resolver)
             .connect_timeout(CONNECT_WAIT);
         if let Some(path) = &self.ca_file {

@@ -81,6 +81,13 @@ impl From<object_store::Error> for Trouble {
         let Some((request, status)) = request.zip(request.and_then(RetryError::status)) else {
             let cause = causes(&error).last().map(ToString::to_string).unwrap_or_default();
             return match cause {
+                _ if cause.contains("CaUsedAsEndEntity") => Self::Refused(
+                    "its own certificate is marked as an authority's. Give it one with `CA:FALSE`"
+                        .into(),
+                ),
+                _ if cause.contains("InvalidContentType") => {
+                    Self::Down("it does not speak TLS. If that lasts, check `url`".into())
+                }
                 _ if is_of_wrong_certificate(&cause) => {
                     Self::Refused(format!("{cause}. Check `url` and `ca_file`"))
                 }
@@ -129,10 +136,13 @@ pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
     })
 }
 
-/// It is empty if the answer is not S3's own, but a gateway's.
 fn code_of(request: &RetryError) -> &str {
-    let code = request.body().and_then(|it| it.split_once("<Code>")?.1.split_once('<'));
-    code.map_or("", |(code, _)| code)
+    request.body().map_or("", code_in)
+}
+
+/// It is empty if the answer is not S3's own, but a gateway's.
+pub(super) fn code_in(body: &str) -> &str {
+    body.split_once("<Code>").and_then(|it| it.1.split_once('<')).map_or("", |(code, _)| code)
 }
 
 fn request_of(error: &object_store::Error) -> Option<&RetryError> {

@@ -26,7 +26,7 @@ use kinfold_core::layout::Layout;
 pub use self::backup::Restored;
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::giving::Giver;
-pub use self::import::{Import, ImportNews, Imported, LeftBehind};
+pub use self::import::{Import, ImportNews, Imported, LeftBehind, Unproven};
 pub use self::options::CellsOptions;
 pub use self::state::CellState;
 pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};
@@ -35,9 +35,10 @@ use crate::{Error, Result, files};
 /// The names that `init` gives its files.
 const SERVICE_KEY: &str = "service.key";
 const LAYOUT_KEY: &str = "layout.key";
-const OWN_KEY: &str = "own.key";
 const LAYOUT: &str = "layout.toml";
 const UNFINISHED: &str = "unfinished-change";
+/// The key that a relay proves to the others. [`Description::init`] makes it once, and it leaves with the folder.
+pub const OWN_KEY: &str = "own.key";
 /// A relay's settings, in the folder that [`Description::init`] makes for it.
 pub const SETTINGS: &str = "relay.toml";
 /// The file there that says that the relay's cell has never held anything.

@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use kinfold_core::limits::CALLS_BYTES_MAX;
 use kinfold_core::{Busy, PeerKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
@@ -17,8 +18,6 @@ use crate::net::{Directory, Meter, Proxy, Settings};
 use crate::phone::Home;
 use crate::{Error, Result};
 
-/// Bytes of calls that may wait for their flush. A larger call goes alone.
-const CALLS_BYTES_MAX: usize = 16 << 20;
 /// The least that a call counts for, so that at most 1,024 wait.
 const CALL_BYTES_MIN: usize = 16 << 10;
 

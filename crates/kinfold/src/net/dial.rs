@@ -71,21 +71,7 @@ pub async fn connect(
         }
         None => (shuffled(peer.addresses()), vec![None]),
     };
-    let (mut racers, mut last) = (VecDeque::new(), Vec::new());
-    for name in names {
-        let known = match name.parse() {
-            Ok(address) => {
-                last.push(Racer::LookUp(name.into()));
-                vec![address]
-            }
-            Err(_) => {
-                racers.push_back(Racer::LookUp(name.into()));
-                names::last_answer(name)
-            }
-        };
-        racers.extend(in_turn(known, &targets).into_iter().map(Racer::Way));
-    }
-    racers.extend(last);
+    let racers = line_up(names, |name| in_turn(known_addresses(name), &targets));
     let look_up = |name| {
         let targets = targets.clone();
         async move { Ok(in_turn(names::look_up(name).await?, &targets)) }
@@ -123,6 +109,28 @@ pub async fn connect(
         Err(error) if proxy.is_some() && any.last().is_none() => Err(Proxy::unreachable(&error)),
         result => result,
     }
+}
+
+fn known_addresses(name: &str) -> Vec<SocketAddr> {
+    name.parse().map_or_else(|_| names::last_answer(name), |address| vec![address])
+}
+
+/// The racers of `names`, for each of which some ways may be `known`.
+fn line_up(names: Vec<&str>, known: impl Fn(&str) -> Vec<Way>) -> VecDeque<Racer> {
+    let (mut racers, mut last) = (VecDeque::new(), VecDeque::new());
+    for name in names.into_iter().rev() {
+        racers = take_turns(known(name), racers);
+        let is_address = name.parse::<SocketAddr>().is_ok();
+        if is_address { &mut last } else { &mut racers }.push_front(Racer::LookUp(name.into()));
+    }
+    racers.extend(last);
+    racers
+}
+
+/// Puts one name's `ways` first, in turn with the `others`, since all of them may lead to a site that is lost.
+fn take_turns(ways: Vec<Way>, mut others: VecDeque<Racer>) -> VecDeque<Racer> {
+    others.retain(|racer| !matches!(racer, Racer::Way(way) if ways.contains(way)));
+    ways.into_iter().map(Racer::Way).interleave(others).collect()
 }
 
 /// The bound on segments is announced in the call, and so holds in both directions.
@@ -197,9 +205,7 @@ where
                 shunned.add_failure(way, error.kind() == io::ErrorKind::TimedOut);
                 failures.push(error);
             }
-            Ok(Ok(Some(Ended::LookUp(Ok(found))))) => {
-                racers = found.into_iter().map(Racer::Way).chain(racers).collect()
-            }
+            Ok(Ok(Some(Ended::LookUp(Ok(found))))) => racers = take_turns(found, racers),
             Ok(Ok(Some(Ended::LookUp(Err(error))))) => failures.push(error),
             Ok(Ok(None)) => break,
             Ok(Err(panic)) => return Err(panic.into()),
@@ -352,6 +358,28 @@ mod tests {
         let silent = (1..4).map(|last| ([0, 0, 0, 0, 0, 0, 0, last], SILENT).into());
         let found = in_turn(silent.chain([at(SOUND).address]).collect(), &[None]);
         assert_eq!(run(&[LOOK_UP], Duration::ZERO, found).await, (Ok(SOUND), HEAD_START));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_whose_addresses_are_all_silent_costs_one_head_start() {
+        let silent = |last| Way { address: ([127, 0, 0, last], SILENT).into(), target: None };
+        let racers = [LOOK_UP, Racer::Way(at(SOUND))];
+        let found = (1..7).map(silent).collect();
+        assert_eq!(run(&racers, Duration::ZERO, found).await, (Ok(SOUND), HEAD_START));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_costs_no_more_if_they_are_known_from_its_last_answer() {
+        let silent = |last| Way { address: ([127, 0, 0, last], SILENT).into(), target: None };
+        let ways = |name: &str| match name {
+            "lost:1" => (1..7).map(silent).collect(),
+            _ => vec![at(SOUND)],
+        };
+        let racers = Vec::from(line_up(vec!["lost:1", "127.0.0.1:6"], ways));
+        for (delay, head_starts) in [(Duration::ZERO, 1), (LOOKUP, 2)] {
+            let won = run(&racers, delay, ways("lost:1")).await;
+            assert_eq!(won, (Ok(SOUND), HEAD_START * head_starts));
+        }
     }
 
     #[tokio::test(start_paused = true)]

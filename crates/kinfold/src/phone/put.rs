@@ -6,7 +6,7 @@
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 
-use kinfold_core::limits::CHUNK_BYTES;
+use kinfold_core::limits::{CHUNK_BYTES, GATHERED_BYTES_MAX, OPEN_PUTS_MAX};
 use kinfold_core::{Busy, Head, Key, KeyEdit, Node, Upload};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -16,11 +16,6 @@ use super::Phone;
 use crate::driver::Driver;
 use crate::files::cannot;
 use crate::{Error, Result};
-
-/// What all open puts may gather together.
-const GATHERED_BYTES_MAX: usize = 8 << 20;
-/// How many puts may be open, each with two chunks of its own in memory.
-const PUTS_MAX: usize = 256;
 
 /// A value that is being written. The key keeps its old value until [`Put::finish`], and for good
 /// if this is dropped or one of its writes fails or is cancelled.
@@ -166,7 +161,7 @@ pub(super) struct PutRoom {
 
 impl PutRoom {
     pub fn new() -> Self {
-        let [puts, bytes] = [PUTS_MAX, GATHERED_BYTES_MAX].map(Semaphore::new).map(Arc::new);
+        let [puts, bytes] = [OPEN_PUTS_MAX, GATHERED_BYTES_MAX].map(Semaphore::new).map(Arc::new);
         Self { puts, bytes, streams: Mutex::default() }
     }
 

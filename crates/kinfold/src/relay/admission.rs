@@ -24,7 +24,8 @@ const FILE_BYTES_MAX: u64 = 1 << 30;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Admission {
-    /// Anyone who can connect, so strangers can fill the relay.
+    /// Anyone who can connect, so nobody needs to issue passes. Strangers can then fill the relay, so it is
+    /// the default only on loopback. Choose it on a private network (journal/passes.md).
     Open,
     /// Only a journal with a [`Pass`](crate::Pass), or one that the relays held before.
     Pass,
@@ -231,7 +232,7 @@ fn read(path: &Path) -> Result<Option<Listed>> {
 }
 
 fn write<'a>(path: &Path, journals: impl IntoIterator<Item = &'a JournalId>) -> Result<()> {
-    files::replace(path, &String::from_iter(journals.into_iter().map(|id| format!("{id}\n"))))
+    files::replace(path, String::from_iter(journals.into_iter().map(|id| format!("{id}\n"))))
 }
 
 #[cfg(test)]

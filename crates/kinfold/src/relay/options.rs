@@ -53,7 +53,9 @@ pub struct RelayOptions {
     /// dropped.
     pub address_connections_max: usize,
     /// Whether each connection begins with a PROXY header, version 1 or 2, that names the phone's
-    /// address: no. Set it only if nothing but the load balancer can reach `listen`.
+    /// address: no. Behind a load balancer it gives each address its own bounds. It is off since it drops
+    /// whoever sends no header, and believes any. Set it only if nothing but the balancer can reach
+    /// `listen` (journal/switches.md).
     pub proxy_protocol: bool,
     /// Threads that may wait for the disk at once: 16 for each core, up to 64. Half are kept for saves,
     /// votes and receipts. The other half is how many wakes are served at once.

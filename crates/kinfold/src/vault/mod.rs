@@ -27,8 +27,8 @@ use kinfold_core::crypto::Erased;
 use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::{Halves, Newest};
-pub(crate) use self::origin::Origin;
-use self::origin::{Place, is_linked_into, tells_copies};
+pub(crate) use self::origin::{Origin, is_linked_into};
+use self::origin::{Place, tells_copies};
 use self::progress::Progress;
 pub use self::sealed::SealedVault;
 use self::slot::FORMAT;

@@ -36,7 +36,7 @@ impl Place {
 }
 
 /// Whether `file` was born before `folder`, and so was linked into it, as into a snapshot.
-pub(super) fn is_linked_into(file: &File, folder: &Folder) -> io::Result<bool> {
+pub(crate) fn is_linked_into(file: &File, folder: &Folder) -> io::Result<bool> {
     Ok((1..birth_ns(folder.drive().folder()?)?).contains(&birth_ns(file)?))
 }
 

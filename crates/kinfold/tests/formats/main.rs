@@ -113,9 +113,14 @@ fn phones_show_what_they_showed() {
 
 #[test]
 fn a_cancel_is_late_on_a_device_that_has_not_fetched_since_guardians_needed_no_consent() {
-    for (release, is_late) in
-        [("0.5.0", true), ("0.6.0", true), ("0.7.0", true), ("0.8.0", false), ("0.9.0", false)]
-    {
+    for (release, is_late) in [
+        ("0.5.0", true),
+        ("0.6.0", true),
+        ("0.7.0", true),
+        ("0.8.0", false),
+        ("0.9.0", false),
+        ("0.10.0", false),
+    ] {
         let folder = copy_of(&fixtures().join(release));
         let mut phone = open(&folder.path().join("owner"), Opening::InPlace);
         phone.propose(kinfold_core::Operation::CancelDeletion).unwrap();

@@ -11,7 +11,7 @@ use crate::{copy_folder, copy_of, fixtures};
 
 #[test]
 fn a_save_that_is_only_in_the_vaults_log_is_made_again() {
-    for fixture in ["power-loss-0.8.0", "power-loss-0.9.0"] {
+    for fixture in ["power-loss-0.8.0", "power-loss-0.9.0", "power-loss-0.10.0"] {
         let home = copy_of(&fixtures().with_file_name(fixture));
         let mut phone = open(home.path(), Opening::InPlace);
         let versions = phone.get(&"note".into(), Scope::Latest).unwrap();

@@ -14,6 +14,7 @@ mod relays;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -42,6 +43,7 @@ impl Migration {
         let old = tempfile::tempdir().unwrap();
         let fixture = format!("{}/tests/cli/imports/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("tar").args(["-xJf", &fixture]).current_dir(&old));
+        (0..3).for_each(|it| make_original(&old.path().join(format!("relay-{it}"))));
         let open = |dir: &Path| Cluster::open(Path::new(PROGRAM), dir, Lifetime::Attached).unwrap();
         let (phones, mut relays) = (open(old.path()), open(&old.path().join("cells")));
 
@@ -98,12 +100,15 @@ impl Migration {
         start.into_iter().chain(line.split(' ').map(word)).collect()
     }
 
-    /// Whatever comes of it, the files that it reads stay as they were.
+    /// Whatever comes of it, the files that it reads stay as they were, but for a claim.
     fn import(&self, line: &str) -> Result<Value, Failure> {
         let words = self.import_words(line);
-        let before = files(words[3].as_ref());
+        let is_claim = |path: &Path| path.iter().any(|it| it == "claim" || it == "origin.new");
+        let read =
+            || Vec::from_iter(files(words[3].as_ref()).into_iter().filter(|it| !is_claim(&it.0)));
+        let before = read();
         let result = self.cells.run("", &Vec::from_iter(words.iter().map(String::as_str)));
-        assert!(files(words[3].as_ref()) == before);
+        assert!(read() == before);
         result
     }
 
@@ -176,6 +181,14 @@ impl Migration {
         assert!((0..12).any(wake_all));
         most
     }
+}
+
+/// Gives a relay's unpacked folder the origin that it would have if the relay had run in it.
+pub fn make_original(relay: &Path) {
+    let path = relay.join("data/mailboxes/origin");
+    let Ok(before) = fs::read(&path) else { return };
+    let inode = fs::metadata(&path).unwrap().ino().to_le_bytes();
+    fs::write(path, [&before[..8], &inode, &[0; 16]].concat()).unwrap();
 }
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {

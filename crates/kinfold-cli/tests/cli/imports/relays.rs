@@ -1,12 +1,13 @@
 //! The folders of separate relays.
 
 use std::fs;
+use std::process::Command;
 
 use kinfold_cli::Kind;
 use serde_json::json;
 
-use super::{GUARDIANS, Migration, counts, files};
-use crate::support::copy;
+use super::{GUARDIANS, Migration, counts, files, make_original};
+use crate::support::{copy, succeed};
 
 /// The relay that has trimmed ann's mailbox, her other one, and the third.
 fn three_relays() -> (Migration, [String; 3]) {
@@ -29,7 +30,6 @@ fn last(relay: &str) -> String {
 #[test]
 fn three_relays_of_0_9_0_come_across() {
     let (it, [trimmed, whole, third]) = three_relays();
-    it.assert_refused(&whole, Kind::Invalid, "--copy final");
     it.assert_refused(&last(&trimmed), Kind::Refused, "import the other old relays first");
     let reports = [&whole, &trimmed].map(|relay| it.import(&last(relay)).unwrap());
     assert_eq!(reports[1]["awaited"].as_array().unwrap().len(), 1);
@@ -69,6 +69,7 @@ fn one_sound_mailbox_does_not_vouch_for_a_partner_that_was_wiped() {
     let data = it.path(&format!("{trimmed}/data"));
     fs::remove_dir_all(&data).unwrap();
     copy(it.path(&format!("{third}/data")).as_ref(), data.as_ref());
+    make_original(it.path(&trimmed).as_ref());
     [whole, trimmed, third].iter().for_each(|relay| drop(it.import(&last(relay)).unwrap()));
     it.assert_out_of_date("bo");
 }
@@ -98,6 +99,75 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
         it.phones.run("tablet", &["get", "photo"]).unwrap()["version"]["state"],
         "acknowledged"
     );
+}
+
+#[test]
+fn a_copy_and_a_snapshot_of_links_come_across_out_of_date_and_are_left_alone() {
+    for flags in ["-a", "-al", "-alf"] {
+        let it = Migration::start("relays-0.7.0", 1);
+        let cp = |flags| {
+            succeed(Command::new("cp").args(["-T", flags, &it.path("relay-0"), &it.path("copy")]))
+        };
+        if flags == "-alf" {
+            // The snapshot's folder is older than the relay's last start, which makes a new `origin`.
+            cp("-a");
+            let [old, new] =
+                ["relay-0", "copy"].map(|name| it.path(&format!("{name}/data/mailboxes/origin")));
+            fs::remove_file(&old).unwrap();
+            fs::copy(new, old).unwrap();
+            make_original(it.path("relay-0").as_ref());
+        }
+        cp(flags);
+        (flags == "-a").then(|| it.assert_refused("copy", Kind::Invalid, "--copy final"));
+        let before = files(it.path("copy").as_ref());
+        let reports = [last("copy"), "relay-1".into()].map(|line| it.import(&line).unwrap());
+        assert_eq!(reports.map(|it| it["unproven"].clone()), [json!("copy"), json!(null)]);
+        assert!(files(it.path("copy").as_ref()) == before);
+        it.assert_out_of_date("flo");
+        GUARDIANS[..2].iter().for_each(|phone| drop(it.sync(phone)));
+        it.assert_ann_notices_nothing();
+    }
+}
+
+#[test]
+fn a_relay_does_not_start_after_its_import_and_one_that_was_freed_vouches_for_nothing() {
+    let it = Migration::start("relays-0.7.0", 1);
+    // As an import leaves it that is killed at once.
+    let bar = it.path("relay-0/data/mailboxes/origin.new");
+    fs::create_dir(&bar).unwrap();
+    for relay in ["relay-0", "relay-0", "relay-1"] {
+        assert_eq!(it.import(relay).unwrap()["unproven"], json!(null));
+    }
+    assert!(fs::read_to_string(format!("{bar}/README")).unwrap().contains("To go back"));
+    it.sync("flo").unwrap();
+    let config = format!("--config={}", it.path("relay-0/relay.toml"));
+    let why = it.cells.run("", &["relay", &config]).unwrap_err().message;
+    assert!(why.contains("To go back") && why.contains("mailboxes/origin.new"), "{why}");
+
+    fs::remove_dir_all(bar).unwrap();
+    make_original(it.path("relay-0").as_ref());
+    for _ in 0..2 {
+        assert_eq!(it.import("relay-0").unwrap()["unproven"], "broken_claim");
+        it.assert_out_of_date("flo");
+    }
+}
+
+#[test]
+fn a_folder_whose_bar_is_deleted_counts_as_a_copy() {
+    let it = Migration::start("relays-0.7.0", 1);
+    it.import("relay-0").unwrap();
+    fs::remove_dir_all(it.path("relay-0/data/mailboxes/origin.new")).unwrap();
+    it.assert_refused("relay-0", Kind::Invalid, "is a copy");
+}
+
+#[test]
+fn a_copy_shows_the_claim_of_another_service() {
+    let [first, second] = [(); 2].map(|()| Migration::start("relays-0.7.0", 1));
+    first.import("relay-0").unwrap();
+    for (it, why) in [(&first, "copy"), (&second, "broken_claim")] {
+        copy(first.path("relay-0").as_ref(), it.path("copy").as_ref());
+        assert_eq!(it.import(&last("copy")).unwrap()["unproven"], why);
+    }
 }
 
 #[test]

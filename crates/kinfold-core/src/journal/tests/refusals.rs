@@ -146,6 +146,28 @@ fn a_base_must_name_all_that_its_closings_name() {
 }
 
 #[test]
+fn a_late_closing_names_what_it_took_over_if_the_base_for_that_is_ruled_out() {
+    for is_ruled_out in [false, true] {
+        let people = People::new(1);
+        let remove = |device: usize| Change::RemoveDevice(people.genesis.devices[device].key);
+        let (mut replica, (run, saved)) = (people.replica(), people.run(2, None, &[], &[1]));
+        assert_eq!(replica.run(&run), Verdict::Stored);
+        let began_by = commit(&people, &mut replica, remove(2), &[saved]);
+        let (epoch, (mut run, _)) =
+            (replica.journal.epoch.clone(), people.run(1, None, &[saved], &[0]));
+        run.base = Some(Base { epoch: 1, closings: began_by.clone() });
+        let base = people.sign_run(&mut run);
+        assert_eq!(replica.run(&run), Verdict::Stored);
+
+        let named = [if is_ruled_out { saved } else { base }];
+        let ended_by = commit(&people, &mut replica, remove(1), &named);
+        let Replica { journal, rows, .. } = &mut replica;
+        let heads = journal.heads_to_close(rows, &epoch, [&began_by, &ended_by], &[base]);
+        assert_eq!(heads, Ok(Some(named.to_vec())));
+    }
+}
+
+#[test]
 fn a_device_cannot_seat_a_key_that_it_does_not_hold_or_that_has_left() {
     let people = People::new(1);
     let mut replica = people.replica();

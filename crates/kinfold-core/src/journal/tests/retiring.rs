@@ -150,6 +150,16 @@ fn a_journal_takes_more_logs_than_a_closing_could_name_and_a_new_replica_takes_t
 }
 
 #[test]
+fn sending_old_logs_reads_a_waiting_run_again_only_once_its_ancestor_is_sent() {
+    let Replica { mut rows, journal, disk } = aged(&Stage::new(&[Operation::Recover; 40]), 40);
+    let (before, mut theirs) = (disk.visits(), Cut::default());
+    let runs = super::runs_for(&journal, &mut rows, &mut theirs).len();
+    assert_eq!(theirs, everything(&journal));
+    let visits = disk.visits() - before;
+    assert!((runs..=3 * runs).contains(&visits), "{visits} reads for {runs} runs");
+}
+
+#[test]
 fn the_summary_and_a_runs_row_do_not_grow_with_the_retired_logs() {
     let stage = Stage::new(&[Operation::Recover; 100]);
     let [young, old] = [2, 100].map(|recoveries| {

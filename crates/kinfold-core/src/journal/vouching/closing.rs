@@ -71,8 +71,12 @@ impl Journal {
         for head in &taken_over {
             cut.extend(self.find(rows, head)?);
         }
-        // A base among them stands for all that was acknowledged of the devices before it.
-        let based = Gone::by(&self.epoch_at(rows, named.based)?);
+        // A base among them stands for all that was acknowledged of the devices before it. One that is ruled out does not.
+        let mut based = 0;
+        for place in self.leaves(&cut) {
+            based = based.max(self.closure(rows, place)?.based);
+        }
+        let based = Gone::by(&self.epoch_at(rows, based)?);
         let heads =
             self.heads_at(rows, self.leaves(&cut).filter(|it| !based.has(self.seat_at(*it))))?;
         Ok(Some(if heads.len() <= HEADS_MAX { heads } else { self.closing_heads() }))

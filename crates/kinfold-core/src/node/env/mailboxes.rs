@@ -2,12 +2,10 @@
 //! this phone's list.
 
 use super::Env;
+use crate::limits::MAILBOXES_MAX;
 use crate::node::env::journal_home::JournalHome;
 use crate::token::{Certainty, NamedHome};
 use crate::{Contact, JournalId, PeerKey, Result, mailboxes};
-
-/// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
-pub(in crate::node) const MAILBOXES_MAX: usize = 4;
 
 impl Env {
     /// The relays of the journal's home, as last [kept](Self::keep_home).

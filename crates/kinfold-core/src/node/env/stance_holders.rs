@@ -13,18 +13,18 @@ use serde::{Deserialize, Serialize};
 
 use super::Env;
 use crate::journal::Journal;
+use crate::limits::STANCE_HOLDERS_MAX;
 use crate::rows::{RowKey, Table};
 use crate::{Answer, Hash, PeerKey, Result};
 
 /// After this many whole waits are lost, the guardian's person is asked again.
 const LOST_WAITS_MAX: u64 = 2;
-/// The most peers that are noted.
-const PEERS_MAX: usize = 8;
 
 /// Who shows a request, the best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::node) enum Reach {
-    Env,
+    /// A mailbox of the home.
+    Home,
     /// One of the owner's.
     Device,
     /// A peer that the owner need never dial. It attests nothing, and shows only that time passes.
@@ -80,8 +80,8 @@ impl StanceHolders {
         let since_s = before.map_or(last.at_s, |it| it.since_s);
         self.holders.insert(peer, Holding { since_s, last, tried_s: None });
         let worst =
-            self.holders.iter().max_by_key(|(_, it)| (it.last.reach > Reach::Env, !it.last.at_s));
-        if let Some((&worst, _)) = worst.filter(|_| self.holders.len() > PEERS_MAX) {
+            self.holders.iter().max_by_key(|(_, it)| (it.last.reach > Reach::Home, !it.last.at_s));
+        if let Some((&worst, _)) = worst.filter(|_| self.holders.len() > STANCE_HOLDERS_MAX) {
             self.holders.remove(&worst);
         }
     }

@@ -12,11 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::Env;
 use crate::{Head, LogId};
 
-/// How many sittings the vault, or one write, tells apart. Beyond that the oldest are
-/// [joined](Stretch::is_joined). Each takes about 18 bytes, which a delete
-/// must have room for (R16).
-pub(in crate::node) const SITTINGS_MAX: usize = 32;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::node) struct Sitting(pub [u8; 3]);
 
@@ -106,9 +101,15 @@ impl Stretch {
         }
     }
 
-    /// The empty range by which a write in `log` says that it is of a batch with puts.
-    pub fn of_batch(log: LogId) -> Self {
-        Self { log, first: 1, last: 0, which: Which::Bare }
+    /// The empty range by which a write in `log` says that it is of a batch with puts, and how many of that
+    /// batch's writes are `left`, itself included. A replica may have joined the batch's run with its neighbours.
+    pub fn of_batch(log: LogId, left: u64) -> Self {
+        Self { log, first: left, last: 0, which: Which::Bare }
+    }
+
+    /// That number, if it is such a range.
+    pub fn left_of_batch(&self) -> Option<u64> {
+        Some(self.first).filter(|left| *left > 0 && *self == Self::of_batch(self.log, *left))
     }
 
     /// Whether it is no range of writes, but a hash or a note of a batch.

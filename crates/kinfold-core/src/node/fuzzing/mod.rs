@@ -25,7 +25,7 @@ pub use self::story::Story;
 pub use self::targets::{
     BODIES, CHAIN, FRAME_END, FRAMES, ROWS, TOKENS, VAULT, play_within, split,
 };
-pub use self::twins::TWINS;
+pub use self::twins::{LETTERS, TWINS};
 
 /// One decoder, with all that stands behind it.
 pub struct Target {
@@ -133,6 +133,11 @@ mod tests {
     #[test]
     fn changed_frames_of_a_twin_fail_no_relay() {
         mutate(&TWINS, 1_000);
+    }
+
+    #[test]
+    fn changed_letters_about_pushes_fail_no_relay() {
+        mutate(&LETTERS, 300);
     }
 
     #[test]

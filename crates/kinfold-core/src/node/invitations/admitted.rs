@@ -4,16 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::decode;
 use crate::journal::{Journal, Shares};
-use crate::limits::{HOLDERS_MAX, INVITATION_DAYS, REVOKING_DAYS};
+use crate::limits::{ADMITTED_MAX, INVITATION_DAYS, REVOKING_DAYS};
 use crate::node::env::record::{Intent, Moment};
 use crate::node::{DAY_S, Env};
 use crate::roster::Seat;
 use crate::rows::{RowKey, Table, missing};
 use crate::token::{Accepted, Inviter, Offer, SignedPin, Terms};
 use crate::{Error, Hash, PeerKey, Result, Role};
-
-/// The most acceptances that wait for a seat on one device.
-const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::node) struct Admitted {

@@ -59,7 +59,7 @@ impl Net {
         let topic = self.topics.get_mut(&journal.id);
         for channel in topic.into_iter().flat_map(|topic| &mut topic.channels) {
             if channel.reader.review(journal, &mut env.rows)? {
-                channel.owes_change = true;
+                channel.owe_change();
                 (channel.reader.access == Access::Full).then(|| channel.doubt());
             }
         }
@@ -80,7 +80,9 @@ impl Net {
         let topic = self.topics.get_mut(&id);
         for channel in topic.into_iter().flat_map(|topic| &mut topic.channels) {
             if channel.link != source || (has_committed && !channel.is_fetching()) {
-                channel.owes_change |= !channel.is_mailbox && channel.reader.access > Access::None;
+                if channel.reader.access > Access::None {
+                    channel.owe_change();
+                }
                 if channel.reader.access == Access::Full {
                     channel.expect(env.now.monotonic_ms + 2 * UNHURRIED_MS, true);
                 }
@@ -102,7 +104,7 @@ impl Net {
                 state.session.await_confirmation(Awaits::Soon, env.now.monotonic_ms);
             }
             if access > Access::None && (push.overflows || !is_open) {
-                channel.owes_change |= !channel.is_mailbox;
+                channel.owe_change();
                 channel.effort.note_unpushed_news();
                 (access == Access::Full).then(|| channel.doubt());
                 self.stirred.insert(id);

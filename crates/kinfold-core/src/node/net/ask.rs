@@ -1,11 +1,11 @@
 //! Asking peers about a journal, and acting on their answers.
 
 use super::Net;
-use super::channel::{Channel, Effort, Question, State};
+use super::channel::{Channel, Effort, LastAnswer, Question, State};
 use super::chunks::may_use_reserve;
 use super::link::Notice;
 use crate::journal::{Holding, Journal};
-use crate::limits::RUN_BYTES_FULL;
+use crate::limits::{BUSY_MS_MAX, RUN_BYTES_FULL};
 use crate::node::Env;
 use crate::node::env::timers::Timer;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
@@ -21,8 +21,6 @@ const TURN_QUEUED_MS: u64 = 30_000;
 const SOON_MS: u64 = 100;
 /// The wait after `busy` doubles this many times.
 const BUSY_DOUBLINGS_MAX: u32 = 4;
-/// The longest wait that a peer can ask for.
-const BUSY_MS_MAX: u64 = 30_000;
 
 impl Net {
     /// Asks each peer whose comparison is due, and notes when the next one is.
@@ -37,18 +35,19 @@ impl Net {
             let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(env, link));
             let first_ms = self.first_ask_ms(env, journal, link);
             let Some((channel, state)) = self.ends(id, link) else { continue };
-            if std::mem::take(&mut channel.owes_change) {
+            if channel.take_owed_change() {
                 state.session.send(id, &Message::Changed(digest));
             }
             // The peer that has the turn has stalled, and may be the one that this phone listens to.
-            if (1..=now_ms).contains(&turn_ms) && !std::mem::replace(&mut channel.is_live, true) {
+            if (1..=now_ms).contains(&turn_ms) && !channel.is_live() {
+                channel.make_live();
                 channel.doubt();
             }
             channel.note_own(digest);
             channel.due.take_if(|_| !follows);
             let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
             let is_new = matches!(channel.state, State::New);
-            let goes_at_once = is_overdue && channel.is_mailbox;
+            let goes_at_once = is_overdue && channel.is_mailbox();
             let (first_ms, turn_ms) = if goes_at_once { (0, 0) } else { (first_ms, turn_ms) };
             let at_ms = [
                 if due.is_lazy && hurry { 0 } else { due.at_ms },
@@ -105,9 +104,9 @@ impl Net {
         let Some(channel) = self.channel(journal.id, link) else { return };
         channel.theirs = Some(digest);
         channel.effort.note_unpushed_news();
-        if !channel.is_mailbox {
+        if !channel.is_mailbox() {
             channel.expect(now_ms + SOON_MS, true);
-        } else if channel.is_live || channel.trouble.is_some() {
+        } else if channel.is_live() || channel.trouble.is_some() {
             channel.expect(now_ms, false);
         } else {
             // The live mailbox may be holding the same news back, for up to this long.
@@ -245,7 +244,9 @@ impl Net {
         self.stop_giving(id, link);
         self.blame_lacking(id, link, |_| Cause::Busy);
         let Some((channel, state)) = self.ends(id, link) else { return };
-        channel.owes_question |= channel.is_mailbox && asked.is_some();
+        if asked.is_some() {
+            channel.owe_question();
+        }
         // A turn that has ended is no refusal, and a longer wait that a peer names is not doubled.
         if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
             channel.effort.refusals = 0;
@@ -285,7 +286,7 @@ impl Net {
         let (id, now_ms, chunks) =
             (journal.id, env.now.monotonic_ms, self.chunks_to_ask(env, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
-        let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
+        let mut sources = channels.filter(|it| it.link != link && it.is_mailbox() && it.is_live());
         let has_source = sources.any(|source| source.trouble.is_none());
         let claim = env.vault.own().request_for(id).cloned();
         let (wants_pass, turns) = (self.wants_pass(env, id, link)?, self.turns_of(env, link));
@@ -293,17 +294,19 @@ impl Net {
         let (has_no_room, is_metered) = (self.has_no_room(env, journal), self.metered);
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
-        channel.is_live |= !has_source;
-        (channel.contest, channel.owes_question, channel.has_spoken) = (None, false, false);
-        (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
+        if !has_source {
+            channel.make_live();
+        }
+        (channel.due, channel.contest, channel.has_spoken) = (None, None, false);
+        (channel.state, channel.answer) = (State::Checking, LastAnswer::Counts);
         let mut detail = None;
-        if !(is_check || (is_new && !channel.is_live)) {
+        if !(is_check || (is_new && !channel.is_live())) {
             let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.take_next_page());
             let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
                 // Whatever else it sent would be refused, and fetched again at each comparison.
                 _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
                 // It helps only if one side is metered, which a mailbox never is.
-                true if is_metered || !channel.is_mailbox => Chunks::Closed,
+                true if is_metered || !channel.is_mailbox() => Chunks::Closed,
                 _ => chunks,
             };
             let (salt, rows) = (env.rng.bytes(), &mut env.rows);
@@ -332,7 +335,7 @@ impl Net {
         state.asked += 1;
         let ask = Ask {
             holds: journal.digest(),
-            is_live: channel.is_live,
+            is_live: channel.is_live(),
             wants_pass,
             turns,
             claim,

@@ -6,12 +6,11 @@
 
 use std::collections::BTreeSet;
 
+use crate::limits::PUT_OFF_FRAME_BYTES_MAX;
 use crate::sync::Batch;
 use crate::wire::Message;
 use crate::{JournalId, LinkId};
 
-/// Nothing waits once the frames that it came in are longer than this.
-const PUT_OFF_BYTES_MAX: usize = 512 << 10;
 /// So few runs and statements take less time than the commit that putting them off would add.
 const QUICK_GOODS_MAX: usize = 16;
 
@@ -43,7 +42,7 @@ impl PutOff {
     ) -> Vec<(LinkId, Batch)> {
         let mut batches = Vec::from_iter(batches.into_iter().map(|batch| (link, batch)));
         // A message about no journal may end the link.
-        if self.frame_bytes + frame_bytes > PUT_OFF_BYTES_MAX
+        if self.frame_bytes + frame_bytes > PUT_OFF_FRAME_BYTES_MAX
             || (!self.is_empty() && batches.iter().any(|(_, (id, _))| id.is_none()))
         {
             batches.splice(..0, std::mem::take(self).batches);
@@ -114,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_general_message_or_too_many_bytes_end_the_wait() {
-        for (number, frame_bytes) in [(0, 1), (4, PUT_OFF_BYTES_MAX)] {
+        for (number, frame_bytes) in [(0, 1), (4, PUT_OFF_FRAME_BYTES_MAX)] {
             let put_off = &mut PutOff::default();
             sort(put_off, &[(1, false), (2, false), (3, true)], 1);
             assert_eq!(sort(put_off, &[(number, false)], frame_bytes), [1, 2, number]);

@@ -6,7 +6,7 @@ use super::pace::Contest;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section, Slot};
 use crate::sync::Reader;
-use crate::wire::{Chunks, DeviceUse, Digest, Gap, Witness};
+use crate::wire::{Chunks, Digest, OpenGaps, Witness};
 use crate::word::WordWanted;
 use crate::{Cause, Hash, Head, Lane, LinkId};
 
@@ -15,10 +15,10 @@ pub(in crate::node) struct Channel {
     pub link: LinkId,
     /// What the peer may read here.
     pub reader: Reader,
-    pub is_mailbox: bool,
-    /// Whether this phone has asked the peer to push its news.
-    pub is_live: bool,
+    pub counterpart: Counterpart,
     pub state: State,
+    pub answer: LastAnswer,
+    pub fitness: Fitness,
     /// When to compare again, if there is cause to.
     pub due: Option<Due>,
     /// Until when the peer is left alone, whatever is due.
@@ -27,41 +27,20 @@ pub(in crate::node) struct Channel {
     pub theirs: Option<Digest>,
     /// Why the last comparison ended short of level.
     pub trouble: Option<Cause>,
-    /// Set while the peer is a mailbox that has yet to catch up itself.
-    pub gap: Option<Gap>,
-    /// The worst of its gaps that are under 30 days old.
-    pub recent_gap: Option<Gap>,
-    pub device: DeviceUse,
-    /// It may be the same mailbox as another, under a second key.
-    pub is_alias: bool,
-    /// The mailbox is in a service, which cannot tell whether it has been down.
+    /// The peer is a relay of a service, which cannot tell whether it has been down.
     pub is_service: bool,
-    /// What this phone has answered to its gaps.
-    pub witnessed: Option<Witness>,
-    /// The mailbox's request for this guardian's word, until it is answered.
-    pub word_wanted: Option<WordWanted>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
     pub denied_chain: u64,
     /// This phone is invited, and has found all mailboxes empty for so long that it gives up on them.
     pub has_long_been_empty: bool,
     /// The peer has shown that it may hold more than this phone, and has yet to say what.
     pub may_have_more: bool,
-    /// The peer cannot serve as a mailbox: it has no room, or forged a run.
-    pub is_unfit: bool,
-    /// It has said in this wake that what it lacks is room on its disk, and not under a limit.
-    pub is_disk_full: bool,
     /// Whether this phone had room for the facts that the peer last offered, if that is known.
     pub offer_fit: Option<bool>,
     /// Set once another mailbox waits for its turn.
     pub contest: Option<Contest>,
-    /// The peer is a phone that has yet to be told of news from elsewhere.
-    pub owes_change: bool,
     /// This phone has pushed something since the peer last said that it was full.
     pub has_pushed: bool,
-    /// Its last question was asked before this wake began.
-    pub is_outdated: bool,
-    /// The peer is a mailbox with something to say that no digest shows, so only a question ends what is due.
-    pub owes_question: bool,
     /// It has said more than `busy` since this phone last asked.
     pub has_spoken: bool,
     /// Its last answer brought nothing.
@@ -69,6 +48,50 @@ pub(in crate::node) struct Channel {
     /// The last chunks that it has sent, in its present answer or unasked.
     pub brought: Option<Brought>,
     pub effort: Effort,
+}
+
+/// What the peer is to this journal. That stays the same while the channel is open.
+pub(in crate::node) enum Counterpart {
+    /// Any peer but a mailbox. It is always asked to push its news.
+    Phone {
+        /// It has yet to be told of news from elsewhere.
+        owes_change: bool,
+    },
+    Mailbox(Mailbox),
+}
+
+/// What only a mailbox can say or be asked.
+#[derive(Default)]
+pub(in crate::node) struct Mailbox {
+    /// Whether this phone has asked it to push its news.
+    pub is_live: bool,
+    /// What it has yet to catch up on itself.
+    pub gaps: OpenGaps,
+    /// What this phone has answered to those.
+    pub witnessed: Option<Witness>,
+    /// Its request for this guardian's word, until that is answered.
+    pub word_wanted: Option<WordWanted>,
+}
+
+/// What the answer to the last question is worth, the best first. Only a new question improves it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::node) enum LastAnswer {
+    /// With it, equal digests make the two level.
+    Counts,
+    /// The peer is a mailbox with something more to say, which no digest shows.
+    Partial,
+    /// The question is from before this wake, or before another mailbox's gap.
+    Outdated,
+}
+
+/// Whether the peer can keep what it is given.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::node) enum Fitness {
+    Fit,
+    /// It has had no room, forged a run, or needs another version of the protocol.
+    Unfit,
+    /// It has said in this wake that it lacks room on its disk, and not under a limit.
+    DiskFull,
 }
 
 #[derive(Clone, Copy)]
@@ -197,36 +220,110 @@ impl Channel {
         Self {
             link,
             reader,
-            is_mailbox,
-            is_live: !is_mailbox,
+            counterpart: match is_mailbox {
+                true => Counterpart::Mailbox(Mailbox::default()),
+                false => Counterpart::Phone { owes_change: false },
+            },
             state: State::New,
+            answer: LastAnswer::Counts,
+            fitness: Fitness::Fit,
             due: None,
             rests_until_ms: 0,
             theirs: None,
             trouble: None,
-            gap: None,
-            recent_gap: None,
-            device: DeviceUse::Seen,
-            is_alias: false,
             is_service: false,
-            witnessed: None,
-            word_wanted: None,
             denied_chain: 0,
             has_long_been_empty: false,
             may_have_more: false,
-            is_unfit: false,
-            is_disk_full: false,
             offer_fit: None,
             contest: None,
-            owes_change: false,
             has_pushed: false,
-            is_outdated: false,
-            owes_question: false,
             has_spoken: false,
             was_vain: false,
             brought: None,
             effort: Effort::default(),
         }
+    }
+
+    pub fn mailbox(&self) -> Option<&Mailbox> {
+        match &self.counterpart {
+            Counterpart::Mailbox(mailbox) => Some(mailbox),
+            Counterpart::Phone { .. } => None,
+        }
+    }
+
+    pub fn mailbox_mut(&mut self) -> Option<&mut Mailbox> {
+        match &mut self.counterpart {
+            Counterpart::Mailbox(mailbox) => Some(mailbox),
+            Counterpart::Phone { .. } => None,
+        }
+    }
+
+    pub fn is_mailbox(&self) -> bool {
+        self.mailbox().is_some()
+    }
+
+    /// A phone has none.
+    pub fn gaps(&self) -> OpenGaps {
+        self.mailbox().map(|it| it.gaps).unwrap_or_default()
+    }
+
+    /// Whether the peer is asked to push its news.
+    pub fn is_live(&self) -> bool {
+        self.mailbox().is_none_or(|it| it.is_live)
+    }
+
+    /// From the next question on.
+    pub fn make_live(&mut self) {
+        self.mailbox_mut().into_iter().for_each(|it| it.is_live = true);
+    }
+
+    /// Notes news that the peer has not been sent. Only a phone is told of that.
+    pub fn owe_change(&mut self) {
+        if let Counterpart::Phone { owes_change } = &mut self.counterpart {
+            *owes_change = true;
+        }
+    }
+
+    /// Whether the peer had yet to be told of news. The caller tells it.
+    pub fn take_owed_change(&mut self) -> bool {
+        match &mut self.counterpart {
+            Counterpart::Phone { owes_change } => std::mem::take(owes_change),
+            Counterpart::Mailbox(_) => false,
+        }
+    }
+
+    /// Only in an answer does a mailbox tell of its gaps, or ask for words and lost bodies.
+    pub fn owe_question(&mut self) {
+        if self.is_mailbox() {
+            self.answer = self.answer.max(LastAnswer::Partial);
+        }
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.answer == LastAnswer::Outdated
+    }
+
+    pub fn is_unfit(&self) -> bool {
+        self.fitness != Fitness::Fit
+    }
+
+    pub fn mark_unfit(&mut self) {
+        self.fitness = self.fitness.max(Fitness::Unfit);
+    }
+
+    /// The peer has dropped something for want of room. That may have been a push, which only a comparison shows.
+    pub fn on_full(&mut self) {
+        if std::mem::take(&mut self.has_pushed) || !self.is_unfit() {
+            self.doubt();
+        }
+        self.mark_unfit();
+    }
+
+    /// The same, and its disk is the cause.
+    pub fn on_disk_full(&mut self) {
+        self.on_full();
+        self.fitness = Fitness::DiskFull;
     }
 
     /// Compares again at `at_ms` or sooner, unless the two turn out to hold the same by then.
@@ -243,27 +340,29 @@ impl Channel {
 
     /// The same, and only the answer to a new question makes the peer level.
     pub fn ask_again(&mut self) {
-        self.is_outdated = true;
+        self.answer = LastAnswer::Outdated;
         self.doubt();
     }
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.gap, self.recent_gap, self.device) = Default::default();
-        (self.is_disk_full, self.effort) = (false, Effort::default());
+        if let Some(Mailbox { gaps, .. }) = self.mailbox_mut() {
+            *gaps = OpenGaps { is_alias: gaps.is_alias, ..OpenGaps::default() };
+        }
+        (self.fitness, self.effort) = (self.fitness.min(Fitness::Unfit), Effort::default());
         self.ask_again();
     }
 
-    /// The peer wants a question. Only in its answer does a mailbox tell of its gaps, or ask for words and lost bodies.
+    /// The peer wants a question.
     pub fn on_missed(&mut self) {
-        self.owes_question = self.is_mailbox;
+        self.owe_question();
         self.effort.note_unpushed_news();
         self.doubt();
     }
 
     /// Notes that this phone holds `digest`. If the peer does too, nothing is left to compare.
     pub fn note_own(&mut self, digest: Digest) {
-        let must_ask = self.is_outdated || self.owes_question;
+        let must_ask = self.answer != LastAnswer::Counts;
         if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !must_ask {
             (self.due, self.trouble, self.rests_until_ms) = (None, None, 0);
             (self.effort, self.may_have_more) = (Effort::default(), false);

@@ -95,7 +95,7 @@ impl Net {
             let mut lacking = topic.evidence.lacking.iter();
             let asked = Some((journal.epoch.number, channel.theirs));
             // A phone that is not metered would send all, so asking it for less would hold the rest back.
-            let may_ask = self.metered || channel.is_mailbox;
+            let may_ask = self.metered || channel.is_mailbox();
             if lacking.any(|(head, holder, why)| {
                 (*holder == channel.reader.peer && head.log.lane == Lane::Bulk)
                     && (may_ask || *why == Cause::Metered)

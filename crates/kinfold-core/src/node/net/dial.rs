@@ -116,7 +116,7 @@ impl Net {
             is_final && !it.is_at_work() && it.due.is_none()
         };
         let is_unfit = |link| {
-            topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
+            topic.channels.iter().any(|it| it.link == link && (it.is_unfit() || is_denied(it)))
         };
         let failed = |key: &PeerKey| {
             self.peers.get(key).is_none_or(|peer| match peer.links.last() {
@@ -179,7 +179,7 @@ impl Net {
                 return false;
             };
             let channel = topic.channels.iter().find(|it| it.link == *link);
-            channel.is_some_and(|it| !it.is_unasked() && !it.is_unfit && it.trouble.is_none())
+            channel.is_some_and(|it| !it.is_unasked() && !it.is_unfit() && it.trouble.is_none())
         };
         env.config.direct != Direct::Always
             && (!topic.wanted.is_empty() && topic.wanted == topic.mailboxes)
@@ -225,7 +225,7 @@ impl Net {
             env.arm(Timer::Due(journal.id), BUSY_MS.into());
         } else if let Some(channel) = self.channel(journal.id, link).filter(|it| it.is_unasked()) {
             channel.expect(0, false);
-            if channel.is_mailbox && env.own_journal() == Some(journal.id) {
+            if channel.is_mailbox() && env.own_journal() == Some(journal.id) {
                 self.give_pending(env, journal, link)?;
             }
         }

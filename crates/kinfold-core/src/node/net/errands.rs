@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Net;
-use crate::limits::{DEVICES_MAX, ERRAND_CONTACTS_FULL, ERRAND_STATEMENTS_FULL, HOLDERS_MAX};
+use crate::limits::{
+    DEVICES_MAX, ERRAND_CONTACTS_FULL, ERRAND_STATEMENTS_FULL, HOLDERS_MAX, MAILBOXES_MAX,
+};
 use crate::node::Env;
-use crate::node::env::mailboxes::MAILBOXES_MAX;
 use crate::node::env::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::Session;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::channel::{Channel, State};
+use super::channel::{Channel, Fitness, State};
 use super::outcome::{Findings, Judgement, PeerState, judge};
 use super::{Net, Topic};
 use crate::journal::Journal;
@@ -181,7 +181,7 @@ impl Net {
         heads: &[Head],
     ) -> Result<()> {
         let heads = journal.still_needed(&mut env.rows, heads)?;
-        let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox);
+        let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox());
         if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
             self.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
         }
@@ -325,7 +325,9 @@ impl Net {
                     level
                 }
             }
-            Some(Cause::Full) if channel.is_disk_full => PeerState::Failed(Cause::DiskFull),
+            Some(Cause::Full) if channel.fitness == Fitness::DiskFull => {
+                PeerState::Failed(Cause::DiskFull)
+            }
             Some(cause) => PeerState::Failed(cause),
             None => level,
         })

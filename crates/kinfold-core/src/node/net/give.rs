@@ -1,7 +1,7 @@
 //! Giving a peer what its answer showed that it lacks.
 
 use super::Net;
-use super::channel::{Channel, Question, State};
+use super::channel::{Channel, Counterpart, Question, State};
 use super::link::Notice;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Env;
@@ -52,7 +52,8 @@ impl Net {
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
-        if let Some(Channel { effort, is_mailbox: true, .. }) = self.channel(journal.id, link)
+        if let Some(Channel { effort, counterpart: Counterpart::Mailbox(_), .. }) =
+            self.channel(journal.id, link)
             && (effort.refused_for_ms == UNREACHED_MS
                 && (1..=RESENDS_MAX).contains(&effort.refusals))
             && env.own_journal() == Some(journal.id)
@@ -153,12 +154,12 @@ impl Net {
         let Some((channel, state)) = self.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
         if !has_any || channel.effort.gave == Some(both) {
-            let cause = match channel.is_unfit {
+            let cause = match channel.is_unfit() {
                 true => Cause::Full,
                 false if follows_chunks => Cause::Metered,
                 false => Cause::Denied,
             };
-            let mut is_short = has_facts || (has_any && channel.is_unfit && !is_withheld);
+            let mut is_short = has_facts || (has_any && channel.is_unfit() && !is_withheld);
             if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
                 notices.push(Notice::NoRoom(shown.clone()));
                 is_short = done.chain < journal.root.chain
@@ -171,7 +172,7 @@ impl Net {
             }
             return Ok(false);
         }
-        let awaited = match channel.is_mailbox {
+        let awaited = match channel.is_mailbox() {
             true if is_awaited => Awaited::All,
             true => Awaited::None,
             false => Awaited::at(journal, state.session.peer),
@@ -183,10 +184,10 @@ impl Net {
         transfer.joins = !journal.fill(&env.config.limits).is_overfilled();
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
-        let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
+        let is_prompt = channel.is_mailbox() && (is_own || stands_in || transfer.is_small(journal));
         let has_waited = channel.effort.waited.replace(facts) == Some(facts);
         if !is_prompt && (!has_waited || state.session.is_sending(id)) {
-            let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };
+            let wait_ms = if channel.is_mailbox() { UNHURRIED_MS } else { BEAT_MS };
             channel.rests_until_ms = now_ms + wait_ms + env.rng.below(wait_ms / 2);
             channel.effort.shelves = asked.shelves;
             channel.expect(0, false);

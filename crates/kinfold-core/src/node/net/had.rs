@@ -27,7 +27,7 @@ impl Net {
         let digest = journal.digest();
         let is_idle =
             |it: &Channel| self.links.get(&it.link).is_some_and(|it| it.session.is_idle());
-        let level = self.channels_of(journal.id).filter(|it| it.is_mailbox).filter_map(|it| {
+        let level = self.channels_of(journal.id).filter(|it| it.is_mailbox()).filter_map(|it| {
             let is_equal = it.theirs == Some(digest);
             (is_equal || (it.has_pushed && it.is_level() && is_idle(it)))
                 .then_some((it.link, is_equal))
@@ -54,7 +54,7 @@ impl Net {
     pub(in crate::node) fn note_confirmed(&mut self, env: &Env, link: LinkId) {
         if let Some(id) = env.own_journal()
             && let Some((channel, state)) = self.ends(id, link)
-            && (channel.is_mailbox && channel.has_pushed && state.session.is_idle())
+            && (channel.is_mailbox() && channel.has_pushed && state.session.is_idle())
         {
             self.stirred.insert(id);
         }
@@ -125,7 +125,7 @@ impl Net {
     ) -> Result<()> {
         // A relay that is only unsure says that it is lost too, and may stop without a refill.
         self.send_confirmed(env, link, Some(journal.id), &Message::Had(had));
-        if self.channel(journal.id, link).is_some_and(|it| it.gap >= Some(Gap::Lost)) {
+        if self.channel(journal.id, link).is_some_and(|it| it.gaps().worst >= Some(Gap::Lost)) {
             return self.note_had(env, journal, link, Default::default());
         }
         Ok(())

@@ -3,8 +3,8 @@
 use super::channel::Channel;
 use super::outcome::PeerState;
 use super::{Net, Topic};
+use crate::limits::MAILBOXES_MAX;
 use crate::node::Env;
-use crate::node::env::mailboxes::MAILBOXES_MAX;
 use crate::wire::{DeviceUse, Gap};
 use crate::{Cause, JournalId, PeerKey, Result};
 
@@ -13,10 +13,11 @@ impl Net {
     /// One that a single phone has filled is `Lost`, and one that only holders have lacks a device.
     pub(super) fn confirm_home(&self, env: &mut Env, id: JournalId) -> Result<()> {
         let guess = &env.vault.record(id)?.home;
-        let is_in_use = |it: &Channel| it.has_shown_all() && it.gap < Some(Gap::Lost);
+        let is_in_use = |it: &Channel| it.has_shown_all() && it.gaps().worst < Some(Gap::Lost);
         let confirms = |key| {
-            self.channels_of(id)
-                .any(|it| it.reader.peer == key && is_in_use(it) && it.device == DeviceUse::Seen)
+            self.channels_of(id).any(|it| {
+                it.reader.peer == key && is_in_use(it) && it.gaps().device == DeviceUse::Seen
+            })
         };
         if guess.confirmed_by(confirms) > guess.certainty {
             env.vault.record_mut(id)?.confirm_home();
@@ -30,7 +31,7 @@ impl Net {
         for channel in self.channels_of(id) {
             let (record, key) = (env.vault.record(id)?, channel.reader.peer);
             if !record.home.has(key)
-                && (channel.device == DeviceUse::Seen && channel.has_shown_all())
+                && (channel.gaps().device == DeviceUse::Seen && channel.has_shown_all())
                 && record.mailboxes.len() < MAILBOXES_MAX
                 && record.mailboxes.iter().all(|it| it.key != key)
                 && let Some(relay) = env.listed_mailboxes(id).into_iter().find(|it| it.key == key)
@@ -66,8 +67,8 @@ impl Net {
         };
         let is_empty = channel.trouble == Some(Cause::Denied) && channel.denied_chain == 0;
         let may_stand_in = || !is_empty && env.mailboxes_of(id).iter().any(|it| it.key == peer);
-        !channel.is_mailbox
-            || (record.home.counts(peer, channel.device)
+        !channel.is_mailbox()
+            || (record.home.counts(peer, channel.gaps().device)
                 && (record.home.has(peer) || may_stand_in()))
     }
 }

@@ -47,7 +47,7 @@ impl Net {
             return self.reconnect(env, link);
         }
         let now_ms = env.now.monotonic_ms;
-        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
+        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox());
         let holder = mailboxes().find(|it| it.has_turn() && it.turn_ends_ms() == u64::MAX);
         let waiting = mailboxes().filter(|it| {
             let is_due = it.due.is_some_and(|due| due.is_lazy || due.at_ms <= now_ms);
@@ -108,7 +108,7 @@ impl Net {
     /// facts that it named. The wake would wait for the end of that answer.
     fn outrun_link(&self, id: JournalId) -> Option<LinkId> {
         let Topic { channels, evidence, .. } = self.topics.get(&id)?;
-        channels.iter().find(|it| it.is_mailbox && it.is_level())?;
+        channels.iter().find(|it| it.is_mailbox() && it.is_level())?;
         let is_outrun = |it: &&Channel| {
             matches!(it.contest, Some(Contest::Lost { .. }))
                 && matches!(&it.state, State::Fetching(question) if question.has.is_some())
@@ -129,9 +129,9 @@ impl Net {
         let pairs = bringing(false).flat_map(|it| bringing(true).map(move |leader| (it, leader)));
         let mut needless = pairs.filter_map(|(it, leader)| {
             if it.is_fetching() && !leader.is_fetching() {
-                (!it.is_mailbox).then_some(leader.link)
+                (!it.is_mailbox()).then_some(leader.link)
             } else {
-                (!(it.is_mailbox && leader.is_mailbox)).then_some(it.link)
+                (!(it.is_mailbox() && leader.is_mailbox())).then_some(it.link)
             }
         });
         needless.find(|link| {

@@ -32,7 +32,7 @@ impl Net {
             let peer = Some(channel.reader.peer);
             let lasts = |pass: &Pass| [peer, env.config.operator].contains(&Some(pass.issuer));
             let mut given = held.iter().filter(|(source, _)| *source == peer);
-            match channel.is_mailbox {
+            match channel.is_mailbox() {
                 true => !given.any(|(_, pass)| lasts(pass)),
                 false => given.next().is_none() && firsts(&held).count() < MAILBOX_PASSES_MAX,
             }
@@ -54,7 +54,7 @@ impl Net {
         pass: Pass,
     ) -> Result<()> {
         let channel = self.channel(id, link);
-        let giver = channel.filter(|it| it.is_mailbox || it.reader.access == Access::Full);
+        let giver = channel.filter(|it| it.is_mailbox() || it.reader.access == Access::Full);
         let giver = giver.map(|it| it.reader.peer);
         if giver.is_none() || !self.wants_pass(env, id, link)? {
             return Ok(());

@@ -38,9 +38,10 @@ impl Net {
         id: JournalId,
         link: LinkId,
     ) -> bool {
-        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
+        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox());
         let is_in_home = |it: &Channel| env.home_of(id).any(|key| key == it.reader.peer);
-        mailboxes().any(|it| it.link == link && it.gap == Some(Gap::Lost) && is_in_home(it))
+        mailboxes()
+            .any(|it| it.link == link && it.gaps().worst == Some(Gap::Lost) && is_in_home(it))
             || mailboxes().all(|it| it.effort.lacks_settled)
     }
 }
@@ -61,7 +62,7 @@ impl Channel {
 impl Net {
     /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
     fn is_current(&self, env: &Env, id: JournalId, topic: &Topic, channel: &Channel) -> bool {
-        self.is_current_by(env, (id, topic), channel, |it| it.gap)
+        self.is_current_by(env, (id, topic), channel, |it| it.gaps().worst)
     }
 
     /// Where a journal stands with a peer that holds what this phone does. A gap that has lasted for 30 days
@@ -75,11 +76,13 @@ impl Net {
     ) -> PeerState {
         let is_device = env.own_journal() == Some(id) && !self.is_only_invited(env, id);
         if self.is_current(env, id, topic, channel) {
-            match env.vault.record(id).is_ok_and(|it| it.home.rests_on_guess(channel.device)) {
+            match env.vault.record(id).is_ok_and(|it| it.home.rests_on_guess(channel.gaps().device))
+            {
                 true => PeerState::Waived(Cause::NotHome),
                 false => PeerState::Level,
             }
-        } else if !is_device && self.is_current_by(env, (id, topic), channel, |it| it.recent_gap) {
+        } else if !is_device && self.is_current_by(env, (id, topic), channel, |it| it.gaps().recent)
+        {
             PeerState::Waived(Cause::Refilling)
         } else {
             PeerState::Failed(Cause::Refilling)
@@ -122,19 +125,18 @@ impl Net {
         gaps: OpenGaps,
     ) {
         let id = journal.id;
-        let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
+        let Some(mailbox) = self.channel(id, link).and_then(Channel::mailbox_mut) else { return };
+        let before = mailbox.gaps;
         // Only an answer says that a list has dropped the old key. News is the same for all keys.
-        if channel.is_alias && !gaps.is_alias && channel.gap == Some(Gap::Moved) {
+        if before.is_alias && !gaps.is_alias && before.worst == Some(Gap::Moved) {
             return;
         }
-        let is_news = channel.gap.is_none() && gaps.worst.is_some();
-        (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
-        channel.device = gaps.device;
-        channel.is_alias |= gaps.is_alias;
-        if is_news {
+        mailbox.gaps = OpenGaps { is_alias: before.is_alias || gaps.is_alias, ..gaps };
+        mailbox.witnessed = None;
+        if before.worst.is_none() && gaps.worst.is_some() {
             // Their last answers may be from before the gap, on links that have died since.
             let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
-            channels.filter(|it| it.is_mailbox && it.link != link).for_each(Channel::ask_again);
+            channels.filter(|it| it.is_mailbox() && it.link != link).for_each(Channel::ask_again);
             self.stirred.insert(id);
         }
     }
@@ -209,7 +211,7 @@ impl Net {
         link: LinkId,
     ) -> Result<()> {
         let Some(channel) = self.channel(id, link) else { return Ok(()) };
-        let (peer, is_mailbox) = (channel.reader.peer, channel.is_mailbox);
+        let (peer, is_mailbox) = (channel.reader.peer, channel.is_mailbox());
         let is_first = env.rows.get(&ungiven())? == Some(id);
         if is_first {
             env.rows.delete(&ungiven())?;
@@ -248,7 +250,7 @@ impl Net {
         theirs: &Cut,
     ) -> Result<()> {
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
-        let is_outdated = channel.is_mailbox && !theirs.covers(&journal.root.settled);
+        let is_outdated = channel.is_mailbox() && !theirs.covers(&journal.root.settled);
         let (effort, settled) = (&mut channel.effort, journal.count(&journal.root.settled));
         let knows = effort.lacks_settled && effort.warned_of == settled;
         (effort.lacks_settled, effort.warned_of) = (is_outdated, settled);
@@ -269,12 +271,12 @@ impl Net {
     ) -> Result<()> {
         let id = journal.id;
         let Some(topic) = self.topics.get(&id) else { return Ok(()) };
-        if topic.channels.iter().all(|it| it.gap.is_none()) {
+        if topic.channels.iter().all(|it| it.gaps().worst.is_none()) {
             return Ok(());
         }
-        let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
+        let has_all = |it: &Channel| it.is_mailbox() && it.is_level() && !it.effort.lacks_settled;
         let filled = topic.channels.iter().filter(|it| has_all(it) && self.has_a_say(env, id, it));
-        let has_source = topic.channels.iter().all(|it| !it.is_alias)
+        let has_source = topic.channels.iter().all(|it| !it.gaps().is_alias)
             && filled.clone().any(|it| self.is_current(env, id, topic, it));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
@@ -284,10 +286,10 @@ impl Net {
             return Ok(());
         };
         for link in Vec::from_iter(filled.map(|it| it.link)) {
-            if let Some(channel) = self.channel(id, link)
-                && (channel.gap.is_some() && channel.witnessed < Some(witness))
+            if let Some(mailbox) = self.channel(id, link).and_then(Channel::mailbox_mut)
+                && (mailbox.gaps.worst.is_some() && mailbox.witnessed < Some(witness))
             {
-                channel.witnessed = Some(witness);
+                mailbox.witnessed = Some(witness);
                 self.send_confirmed(env, link, Some(id), &Message::Filled(witness));
             }
         }

@@ -5,9 +5,9 @@
 //! signed list may be gone before a phone has heard of the next, so it keeps the app's as spares.
 
 use super::Net;
+use crate::limits::MAILBOXES_MAX;
 use crate::node::Env;
 use crate::node::env::journal_home::JournalHome;
-use crate::node::env::mailboxes::MAILBOXES_MAX;
 use crate::token::NamedHome;
 use crate::{Contact, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 

@@ -7,10 +7,11 @@
 //! A newcomer that has resigned and left does the same for the open changes of that journal.
 
 use super::Net;
+use crate::limits::SEATINGS_MAX;
 use crate::node::Env;
 use crate::node::env::timers::Timer;
 use crate::statement::Statement;
-use crate::sync::{PAGE_JOURNALS, SEATINGS_MAX, disowning};
+use crate::sync::{PAGE_JOURNALS, disowning};
 use crate::wire::{Message, Seating};
 use crate::{JournalId, LinkId};
 

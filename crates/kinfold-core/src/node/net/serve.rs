@@ -27,7 +27,8 @@ impl Net {
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         channel.reader.claim(journal, &mut env.rows, ask.claim.as_ref())?;
         let access = channel.reader.access.min(access_max);
-        channel.owes_change = false;
+        // The answer tells it.
+        channel.take_owed_change();
         if !channel.is_asking() {
             state.session.parked.retain(|(of, _)| *of != id);
         }
@@ -56,11 +57,7 @@ impl Net {
     pub(in crate::node) fn on_full(&mut self, journal: &Journal, link: LinkId, is_final: bool) {
         let id = journal.id;
         let Some((channel, state)) = self.ends(id, link) else { return };
-        // What it dropped may have been a push, which only a comparison shows.
-        if !std::mem::replace(&mut channel.is_unfit, true) | std::mem::take(&mut channel.has_pushed)
-        {
-            channel.doubt();
-        }
+        channel.on_full();
         if is_final {
             for mut transfer in state.session.stop_transfers(id) {
                 transfer.write_end(journal, state.session.writer(id));
@@ -127,9 +124,13 @@ impl Net {
         }
 
         if let Some(channel) = self.channel(id, link) {
-            channel.is_unfit |= taken.is_forged;
+            if taken.is_forged {
+                channel.mark_unfit();
+            }
             // A mailbox that is the first to bring facts should push them from now on.
-            channel.is_live |= taken.has_stored_facts;
+            if taken.has_stored_facts {
+                channel.make_live();
+            }
             if has_chunks {
                 channel.brought = Some(Brought { at_ms: now_ms, is_new: taken.has_stored_facts });
             }

@@ -17,7 +17,7 @@ impl Net {
         journal: &Journal,
         link: LinkId,
     ) -> Result<bool> {
-        let channels = || self.channels_of(journal.id).filter(|it| it.is_mailbox);
+        let channels = || self.channels_of(journal.id).filter(|it| it.is_mailbox());
         if channels().any(|it| {
             (it.link != link && !it.effort.lacks_settled)
                 && matches!(it.trouble, None | Some(Cause::Busy | Cause::Metered))
@@ -34,7 +34,7 @@ impl Net {
     /// Starts that count again once two mailboxes are in reach.
     pub(super) fn renew_hope(&self, env: &mut Env, journal: &Journal) -> Result<()> {
         if self.metered
-            && self.channels_of(journal.id).filter(|it| it.is_mailbox).count() > 1
+            && self.channels_of(journal.id).filter(|it| it.is_mailbox()).count() > 1
             && env.rows.get::<u64>(&row(journal))?.is_some()
         {
             env.rows.delete(&row(journal))?;

@@ -58,7 +58,7 @@ impl Net {
 
     pub(super) fn stamper(&mut self, journal: &Journal, link: LinkId) -> Option<PeerKey> {
         let channel = self.channel(journal.id, link)?;
-        (channel.is_mailbox && journal.root.chain > 0).then_some(channel.reader.peer)
+        (channel.is_mailbox() && journal.root.chain > 0).then_some(channel.reader.peer)
     }
 }
 

@@ -90,7 +90,7 @@ impl Net {
         let id = journal.id;
         let fetch = self.channels_of(id).find_map(|it| match &it.state {
             State::Fetching(question)
-                if it.is_mailbox && !it.is_unfit && it.turn_ends_ms() == u64::MAX =>
+                if it.is_mailbox() && !it.is_unfit() && it.turn_ends_ms() == u64::MAX =>
             {
                 Some((it.link, question.salt, &question.facts, question.has.as_ref()?))
             }
@@ -144,7 +144,7 @@ impl Net {
     ) -> Result<()> {
         let digest = journal.digest();
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
-        if !channel.is_mailbox
+        if !channel.is_mailbox()
             || chain == 0
             || channel.effort.gave_statements.replace(digest) == Some(digest)
         {
@@ -176,7 +176,7 @@ impl Net {
 
     /// Whether a mailbox on another link than `link` has been given all that this phone has.
     pub(super) fn is_given_elsewhere(&self, id: JournalId, link: LinkId) -> bool {
-        let mut others = self.channels_of(id).filter(|it| it.link != link && it.is_mailbox);
+        let mut others = self.channels_of(id).filter(|it| it.link != link && it.is_mailbox());
         others.any(|it| {
             it.is_level() || (it.trouble.is_none() && it.effort.gave.is_some() && !it.has_turn())
         })

@@ -24,7 +24,8 @@ impl Net {
         self.blame_lacking(id, link, |_| cause);
         if let Some(channel) = self.channel(id, link) {
             (channel.state, channel.due, channel.theirs) = (State::Idle, None, None);
-            (channel.trouble, channel.is_unfit) = (Some(cause), true);
+            channel.trouble = Some(cause);
+            channel.mark_unfit();
         }
     }
 }

@@ -65,7 +65,7 @@ impl Topic {
     }
 
     fn has_answered(&self, mailbox: PeerKey) -> bool {
-        let is_level = |it: &Channel| it.reader.peer == mailbox && it.is_mailbox && it.is_level();
+        let is_level = |it: &Channel| it.reader.peer == mailbox && it.is_mailbox() && it.is_level();
         self.waits.answered.contains(&mailbox) || self.channels.iter().any(is_level)
     }
 }
@@ -86,7 +86,7 @@ impl Net {
             let heads = question.has.iter().flat_map(|has| &has.heads);
             heads.filter(|head| !question.leaves_out(head)).copied()
         });
-        let level = channels.iter().filter(|it| it.is_level() && !it.is_outdated);
+        let level = channels.iter().filter(|it| it.is_level() && !it.is_outdated());
         let mut heard = Heard {
             journal: id,
             since_s: waits.since_s,
@@ -194,7 +194,7 @@ impl Net {
         let Some(topic) = self.topics.get_mut(&id) else { return };
         // One that was only asked for its digest is level once this phone has fetched the same elsewhere.
         let mut is_news = false;
-        for it in topic.channels.iter().filter(|it| it.is_mailbox && it.is_level()) {
+        for it in topic.channels.iter().filter(|it| it.is_mailbox() && it.is_level()) {
             is_news |= topic.waits.note_answer(it.reader.peer);
         }
         let topic = &self.topics[&id];
@@ -212,7 +212,7 @@ impl Net {
         let is_heard = |it: &Channel| {
             let mut answered = topic.channels.iter().filter(|other| has_answered(other));
             it.trouble.is_some()
-                || it.is_unfit
+                || it.is_unfit()
                 || (it.theirs.is_some() && answered.any(|other| other.theirs == it.theirs))
         };
         topic.mailboxes.iter().all(|mailbox| {
@@ -224,10 +224,10 @@ impl Net {
 
     pub(super) fn mark_fetched(&mut self, env: &mut Env, id: JournalId, link: LinkId) {
         let (now_s, channel) = (env.steady_s(), self.channel(id, link));
-        if channel.as_ref().is_some_and(|it| it.is_outdated) {
+        if channel.as_ref().is_some_and(|it| it.is_outdated()) {
             return;
         }
-        let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
+        let peer = channel.map(|it| (it.reader.peer, it.is_mailbox()));
         let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(env, id, peer));
         let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
         let Some(waits) = self.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
@@ -268,7 +268,7 @@ impl Net {
             && !awaits_lost
             && !causes.any(|cause| [Cause::Busy, Cause::OutOfTime].contains(&cause))
             && !topic.channels.iter().any(|it| {
-                it.is_fetching() || (!topic.waits.has_drained && it.is_mailbox && may_bring(it))
+                it.is_fetching() || (!topic.waits.has_drained && it.is_mailbox() && may_bring(it))
             });
         if awaits_lost {
             env.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);

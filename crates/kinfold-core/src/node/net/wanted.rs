@@ -25,7 +25,7 @@ impl Net {
             return Ok(());
         }
         let may_give = self.channel(journal.id, link).is_some_and(|channel| {
-            channel.is_mailbox && channel.reader.access == Access::Full && !channel.is_at_work()
+            channel.is_mailbox() && channel.reader.access == Access::Full && !channel.is_at_work()
         });
         let sender = self.as_only_sender(env, journal, true)?;
         if !may_give || !owes_lost_bodies(journal, &mut env.rows, sender)? {

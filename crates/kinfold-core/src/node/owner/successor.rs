@@ -26,6 +26,7 @@ mod upgrade;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(in crate::node) use self::audit::Audit;
+use self::batches::Batches;
 use self::doubts::is_aside;
 use self::judging::Source;
 pub(in crate::node) use self::marks::Copied;
@@ -76,8 +77,7 @@ pub(in crate::node) struct Pass {
     has_passed_over: bool,
     /// The keys whose delete is not firm, or is of a batch. Their values take room, and so wait for [`Stage::Values`].
     undeleted: Vec<Entry>,
-    /// The keys of the [`batches`] that cannot be one run.
-    parted: BTreeSet<Key>,
+    batches: Batches,
     /// The writes that are not firm. They may be a thief's, and so get room last. Each has its plan's `knows_all`.
     orphans: VecDeque<(Key, Source, bool)>,
     /// The keys that it plans, if a [`look`] has spared it the others.
@@ -156,7 +156,7 @@ impl Owner<'_> {
             heeds_releases: false,
             has_passed_over: false,
             undeleted: Vec::new(),
-            parted: BTreeSet::new(),
+            batches: Batches::default(),
             orphans: VecDeque::new(),
             only: None,
             stages: &STAGES,
@@ -219,6 +219,10 @@ impl Copying<'_, '_> {
     fn step(&mut self) -> Result<bool> {
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
+            if let Some((key, shown)) = self.pass.batches.waiting.pop() {
+                self.copy_batch(key, shown)?;
+                continue;
+            }
             match self.next_key()? {
                 Some((Stage::Wards, key, shown)) => self.copy_note(&key, &shown[0])?,
                 Some((stage, key, shown)) => {
@@ -230,9 +234,7 @@ impl Copying<'_, '_> {
                     } else if stage == Stage::Deletes && (brings_batch || !plan.values.is_empty()) {
                         self.pass.undeleted.push(Entry { key, versions: Vec::new(), more: false });
                     } else if brings_batch {
-                        self.copy_batch(&key)?;
-                        let rest = self.plan(&key, shown)?;
-                        self.copy_key(&key, rest)?;
+                        self.copy_batch(key, shown)?;
                     } else {
                         self.copy_key(&key, plan)?;
                     }

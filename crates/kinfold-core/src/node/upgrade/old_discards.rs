@@ -7,10 +7,10 @@
 //! with no value, since the orphan replaces the one before it.
 
 use crate::journal::{Cut, Journal, Place, Starter};
-use crate::limits::DELETE_BYTES_MAX;
+use crate::limits::{DELETE_BYTES_MAX, DISMISSED_MAX};
 use crate::node::Owner;
 use crate::node::env::stretches::{Stretch, Which};
-use crate::node::owner::values::body::{DISMISSED_MAX, Mutation, Value};
+use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
 use crate::rows::Rows;

@@ -10,7 +10,7 @@ use super::{Call, Dialler, Forwarder, Front, Pipe, Trunk};
 use crate::relay::lock;
 use crate::relay::node::Alarm;
 use crate::timers::Timers;
-use crate::{LinkId, Output, PeerKey, Result, Time};
+use crate::{JournalId, LinkId, Output, PeerKey, Result, Time};
 
 pub(in crate::relay) struct Exchange {
     pub forwarder: Arc<Forwarder>,
@@ -60,6 +60,10 @@ impl Exchange {
         front.receive(frame, now);
         self.calls.extend(front.take_calls());
         lock(&self.ready).insert(link);
+    }
+
+    pub fn holder_of(&self, link: LinkId, id: JournalId) -> Option<PeerKey> {
+        self.fronts.get(&link)?.holder_of(id)
     }
 
     pub fn trunk_up(&mut self, far: PeerKey) {

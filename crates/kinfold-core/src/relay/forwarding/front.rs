@@ -12,12 +12,12 @@ use super::cutting::{self, Cut, Part};
 use super::search::Gathering;
 use super::tally::{Down, Unconfirmed, Up};
 use super::{Call, Dialler, Forwarder, LOST_AFTER_MS, Pipe, Unserved};
-use crate::Time;
 use crate::layout::Layout;
 use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, FRONTS_BYTES_MAX, LINK_SMALL_BYTES_MIN};
 use crate::relay::{Cell, Inbox, lock};
 use crate::sync::{BUSY_MS, CREDIT_BYTES_MIN, CROWD_MS};
 use crate::wire::{Awaits, Header, Message, Urgency};
+use crate::{JournalId, PeerKey, Time};
 
 /// How often a leg hears that its phone is alive, while the phone is busy with other legs.
 const ALIVE_EVERY_MS: u64 = 1_000;
@@ -56,6 +56,7 @@ pub struct Front {
 
 struct Leg {
     pipe: Pipe,
+    holder: PeerKey,
     queued_bytes: Arc<AtomicUsize>,
     up: Up,
     down: Down,
@@ -207,6 +208,11 @@ impl Front {
         self.is_over
     }
 
+    /// The own key of the relay that answers for journal `id` on this link, once there is a leg to its cell.
+    pub(super) fn holder_of(&self, id: JournalId) -> Option<PeerKey> {
+        self.legs.get(&self.layout.cell_of(&id.0)).map(|leg| leg.holder)
+    }
+
     fn check_layout(&mut self) {
         if self.layout.number() != self.forwarder.layout().number() {
             self.end_with(&Message::Elsewhere);
@@ -320,10 +326,11 @@ impl Front {
         }
         let out = (self.waker.clone(), &mut self.calls);
         match self.forwarder.open_leg((cell, self.dialler), out, now) {
-            Ok(pipe) => {
+            Ok((pipe, holder)) => {
                 let (up, down, next) = Default::default();
                 let queued_bytes = self.forwarder.queued_bytes.clone();
-                let mut leg = Leg { pipe, queued_bytes, up, down, next, sent_ms: now.monotonic_ms };
+                let mut leg =
+                    Leg { pipe, holder, queued_bytes, up, down, next, sent_ms: now.monotonic_ms };
                 let Standing { bar, mismatch } = &self.standing;
                 let (bar, mut frame) = (bar.map(|it| Message::Bar(Some(it))), new_frame());
                 bar.iter().chain(mismatch).for_each(|message| message.write(&mut frame));

@@ -28,6 +28,7 @@ mod tally;
 mod tests;
 mod trunk;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
@@ -75,7 +76,7 @@ pub struct ForwardCounts {
     pub own_legs: u64,
     /// Legs to another relay in its site.
     pub site_legs: u64,
-    /// Legs to another site, because the cell's relay in this one did not serve.
+    /// Legs to another site, because the cell's relay in this one did not serve, or was catching up.
     pub far_legs: u64,
     /// Links that it has ended with `Elsewhere`, because a leg had failed or could not be made.
     pub failed_links: u64,
@@ -109,6 +110,17 @@ enum Errand {
     Visit(Dialler),
     Search { phone: PeerKey, from: JournalId },
     Courier(PeerKey),
+}
+
+/// Whether a relay takes new legs. The least ready comes first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Readiness {
+    #[default]
+    None,
+    /// Its rounds need both twins, and it may have to pull each mailbox first.
+    Unsure,
+    /// It is one of a sure pair. One sure relay alone would answer no better than the rest, and get all their phones.
+    Sure,
 }
 
 /// Why a cell has been given no leg.
@@ -187,20 +199,49 @@ impl Forwarder {
             && !(relay.is_leaving() || relay.is_cut_off(now) || relay.is_disk_hung(now))
     }
 
+    fn readiness(&self, now: Time) -> Readiness {
+        match self.serves(now) {
+            true if self.relay.is_in_sure_pair() => Readiness::Sure,
+            true => Readiness::Unsure,
+            false => Readiness::None,
+        }
+    }
+
     /// The cell's relay in this site, or else the first of its twins that serves.
     fn route(&self, cell: Cell, now: Time) -> Option<Post> {
-        let (layout, sites) =
-            (self.layout(), [self.own.site].into_iter().chain(self.own.site.others()));
-        sites
-            .filter_map(|site| layout.relay_of(cell, site))
-            .find(|it| self.reaches(it, now))
-            .cloned()
+        let layout = self.layout();
+        self.holders(&layout, cell, 0).find(|it| self.reaches(it, now)).cloned()
+    }
+
+    /// The readiest relay of the cell, and of several the one in this site. The other two share its phones.
+    fn route_of(&self, phone: PeerKey, cell: Cell, now: Time) -> Option<Post> {
+        let layout = self.layout();
+        let holders = self.holders(&layout, cell, usize::from(phone.0[31] % 2));
+        let ready = holders.map(|it| (self.readiness_of(it, now), it));
+        let (readiness, holder) = ready.min_by_key(|(readiness, _)| Reverse(*readiness))?;
+        (readiness > Readiness::None).then(|| holder.clone())
+    }
+
+    /// The cell's relay in this site, and then its twins, from the one whose `turn` it is.
+    fn holders<'a>(
+        &self,
+        layout: &'a Layout,
+        cell: Cell,
+        turn: usize,
+    ) -> impl Iterator<Item = &'a Post> + use<'a> {
+        let others = self.own.site.others();
+        let sites = [self.own.site, others[turn], others[1 - turn]];
+        sites.into_iter().filter_map(move |site| layout.relay_of(cell, site))
     }
 
     fn reaches(&self, holder: &Post, now: Time) -> bool {
+        self.readiness_of(holder, now) > Readiness::None
+    }
+
+    fn readiness_of(&self, holder: &Post, now: Time) -> Readiness {
         match holder.key == self.own.key {
-            true => self.serves(now),
-            false => self.trunk_to(holder).is_some_and(|trunk| trunk.takes_legs(now)),
+            true => self.readiness(now),
+            false => self.trunk_to(holder).map(|trunk| trunk.readiness(now)).unwrap_or_default(),
         }
     }
 
@@ -208,14 +249,15 @@ impl Forwarder {
         lock(&self.trunks).get(&holder.key).cloned()
     }
 
-    /// A leg to `cell`.
+    /// A leg to `cell`, and the own key of the relay at its far end.
     fn open_leg(
         &self,
         (cell, dialler): (Cell, Dialler),
         (waker, calls): (Option<Waker>, &mut Vec<Call>),
         now: Time,
-    ) -> Result<Pipe, Unserved> {
-        let Some(holder) = self.route(cell, now) else { return Err(self.note_unserved(cell, now)) };
+    ) -> Result<(Pipe, PeerKey), Unserved> {
+        let holder =
+            self.route_of(dialler.peer, cell, now).ok_or_else(|| self.note_unserved(cell, now))?;
         let mut counts = lock(&self.counts);
         *match (holder.key == self.own.key, holder.site == self.own.site) {
             (true, _) => &mut counts.own_legs,
@@ -223,7 +265,7 @@ impl Forwarder {
             _ => &mut counts.far_legs,
         } += 1;
         drop(counts);
-        Ok(self.open(&holder, Errand::Visit(dialler), (waker, calls)))
+        Ok((self.open(&holder, Errand::Visit(dialler), (waker, calls)), holder.key))
     }
 
     /// If `holder` is this relay, the work is added to `calls`. If it is out of reach, the pipe has ended.

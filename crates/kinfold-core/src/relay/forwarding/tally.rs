@@ -2,11 +2,9 @@
 
 use std::collections::VecDeque;
 
+use crate::limits::LEG_PARTS_MAX;
 use crate::shed::Shed;
 use crate::wire::{Awaits, Header};
-
-/// The frames of one leg that are told apart until it confirms them. Further ones are confirmed with the last.
-const PARTS_MAX: usize = 256;
 
 /// What has gone to the leg's visit.
 #[derive(Default)]
@@ -50,7 +48,7 @@ impl Up {
     pub fn note_sent(&mut self, bytes: usize, awaits: Awaits, part_of: Option<u64>) {
         self.sent += bytes as u64;
         let Some(start) = part_of else { return self.awaited = self.awaited.max(awaits) };
-        let is_full = self.parts.len() >= PARTS_MAX;
+        let is_full = self.parts.len() >= LEG_PARTS_MAX;
         match self.parts.back_mut() {
             Some((_, end)) if is_full => *end = self.sent,
             _ => self.parts.push_back((start, self.sent)),

@@ -179,6 +179,21 @@ fn a_leg_that_fails_ends_the_link_and_the_next_goes_to_a_twin() {
 }
 
 #[test]
+fn a_relay_that_is_catching_up_gets_no_leg_while_a_twin_is_sure_and_two_share_its_phones() {
+    let rig = Rig::new();
+    let routes_after = |relay: usize, readiness: Readiness| {
+        rig.trunks[&relay][0].receive(&crate::ids::encode(&(4u8, readiness)));
+        let route = |phone| rig.forwarders[FRONT].route_of(PeerKey([phone; 32]), 1, rig.now);
+        [2, 3].map(|phone| route(phone).unwrap().key.0[0])
+    };
+    assert_eq!(routes_after(3, Readiness::Unsure), [4, 5]);
+    assert_eq!(routes_after(5, Readiness::Unsure), [4, 4]);
+    assert_eq!(routes_after(4, Readiness::Unsure), [3, 3]);
+    assert_eq!(routes_after(5, Readiness::Sure), [5, 5]);
+    assert_eq!(routes_after(3, Readiness::Sure), [3, 3]);
+}
+
+#[test]
 fn a_silent_relay_is_avoided_and_then_given_up() {
     let mut rig = Rig::new();
     let (_legs, _) = rig.ask_both();

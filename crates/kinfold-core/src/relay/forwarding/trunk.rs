@@ -10,7 +10,7 @@ use std::task::{Wake, Waker};
 use serde::{Deserialize, Serialize};
 
 use super::pipe::TAKEN_STEP_BYTES;
-use super::{Call, Errand, Forwarder, Pipe};
+use super::{Call, Errand, Forwarder, Pipe, Readiness};
 use crate::ids::encode_into;
 use crate::layout::{Layout, Post};
 use crate::limits::FRAME_BYTES_FULL;
@@ -63,8 +63,8 @@ struct State {
     /// The legs whose next frame is large, in turn.
     turns: VecDeque<u64>,
     /// What each side has last said in [`TrunkMessage::Serves`].
-    far_serves: bool,
-    told_serves: Option<bool>,
+    far_serves: Readiness,
+    told_serves: Option<Readiness>,
     owes_ping: bool,
     owes_reply: bool,
     silence: Silence,
@@ -104,7 +104,7 @@ enum TrunkMessage<'a> {
     Taken(u64, u64),
     Close(u64),
     /// Whether the sender takes new legs. It is also the reply to a ping.
-    Serves(bool),
+    Serves(Readiness),
     Ping,
 }
 
@@ -148,9 +148,9 @@ impl Trunk {
     }
 
     /// The next frame to send. Call it also at [`next_timer`](Self::next_timer), and after anything that may have
-    /// changed whether this relay reaches its twins.
+    /// changed whether this relay reaches its twins, or which of them are sure.
     pub fn take_frame(&self, now: Time) -> Option<Vec<u8>> {
-        let (serves, now_ms) = (self.forwarder.serves(now), now.monotonic_ms);
+        let (serves, now_ms) = (self.forwarder.readiness(now), now.monotonic_ms);
         self.review_silence(now_ms);
         let (mut state, mut out) = (lock(&self.shared.state), Vec::new());
         if state.end.is_some() {
@@ -263,10 +263,10 @@ impl Drop for Trunk {
 }
 
 impl Shared {
-    pub fn takes_legs(&self, now: Time) -> bool {
+    pub fn readiness(&self, now: Time) -> Readiness {
         let state = lock(&self.state);
         let is_silent = matches!(state.silence, Silence::Pinged(since_ms) if since_ms + AVOID_AFTER_MS <= now.monotonic_ms);
-        state.far_serves && state.end.is_none() && !is_silent
+        if state.end.is_none() && !is_silent { state.far_serves } else { Readiness::None }
     }
 
     pub fn open(&self, errand: Errand, pipe: Pipe) {

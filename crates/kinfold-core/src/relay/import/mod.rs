@@ -1,7 +1,7 @@
 //! Reading the mailboxes of an old relay, to give them to a service of cells. docs/protocol/layouts.md has the rules.
 //!
 //! An import opens no gap and closes none. It only [vouches](Slip::vouch) for a mailbox, which otherwise keeps the
-//! `Lost` gap of one that was never founded.
+//! `Lost` gap of the generation with which the wait began.
 
 mod tails;
 
@@ -17,7 +17,7 @@ use super::{lock, passes};
 use crate::crypto::SigningSecret;
 use crate::ids::encode;
 use crate::journal::Journal;
-use crate::layout::{Layout, Site};
+use crate::layout::{IMPORT_GENERATION, Layout, Site};
 use crate::rows::Rows;
 use crate::upgrade::hidden_rows;
 use crate::{Bin, Head, JournalId, ObjectName, Pass, PeerKey, Result, Time};
@@ -30,8 +30,10 @@ pub struct OldStore<'a> {
     pub key: PeerKey,
     /// That of the service. It names all old relays, among which phones have picked each journal's mailboxes.
     pub layout: &'a Layout,
-    /// Whether it has stopped for good, and holds all that it held then.
+    /// Whether the operator says that it has stopped for good.
     pub is_final: bool,
+    /// Whether it is known to hold all that it held then, and to have been given to no other service.
+    pub is_last_word: bool,
 }
 
 /// One of those, as the pages to give. Changes to its rows are never committed.
@@ -57,7 +59,9 @@ impl OldStore<'_> {
         let placing = Gaps::placing(&mut rows)?
             .unwrap_or(Placing { version: 0, mailboxes: picked.iter().copied().collect() });
         // All mailboxes together make up for downtime, so none may have left the list.
-        let has_gap = journal.root.chain == 0
+        let has_gap = !self.is_last_word
+            || self.layout.generation_of(&id.0) > IMPORT_GENERATION
+            || journal.root.chain == 0
             || !gaps.is_only_downtime()
             || placing.mailboxes.iter().any(|key| !picked.contains(key));
         let mut slip = Slip::default();
@@ -79,7 +83,7 @@ impl OldStore<'_> {
 }
 
 impl OldMailbox {
-    /// Whether it was out of date on the old relay, and so stays that until its guardians have filled it.
+    /// Whether the import cannot vouch for it, so that it is out of date until its guardians have filled it.
     pub fn has_gap(&self) -> bool {
         self.has_gap
     }

@@ -1,10 +1,12 @@
-//! Bans, fresh starts and lost bodies: how a mailbox of a cell drops goods, so that no twin gives them back.
+//! Bans, fresh starts, lost bodies and lapses: how a mailbox of a cell drops goods, so that no twin gives them back.
 //!
 //! Each raises a number in the slip and opens a gap. A twin merges those before any goods that come with them.
 
 use super::slipping::InCell;
+use super::twinning::goods_digest;
 use super::{Mailbox, Replica};
 use crate::journal::Journal;
+use crate::relay::idle::Idle;
 use crate::relay::objects::{Spot, set_aside_from};
 use crate::relay::slip::{RuledOut, Slip};
 use crate::relay::{BanOrder, Mailboxes, forgetting};
@@ -59,6 +61,27 @@ impl Mailbox {
         Ok(())
     }
 
+    /// Call it when this relay of a cell would forget the mailbox if it were alone.
+    pub fn mark_idle(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<()> {
+        let is_calm = |_: &InCell| relay.is_cell_whole() && relay.leads_alone(self.id);
+        let Some(cell) = InCell::of(relay, now).filter(is_calm) else { return Ok(()) };
+        let goods = goods_digest(journal, rows)?;
+        self.change_goods((journal, rows), cell, |slip| slip.mark_idle(goods, cell.author()))
+    }
+
+    /// Call it when a member asks or gives anything. It hears no reply until a twin knows of a recent use too.
+    pub(super) fn note_use(&mut self, rows: &mut Rows, cell: InCell) -> Result<()> {
+        if Idle::is_known(rows, cell.now)? && Slip::load(rows)?.lapse.is_called_off() {
+            return Ok(());
+        }
+        self.change_slip(rows, cell, |slip| slip.lapse.call_off())?;
+        Idle::note_use(rows, cell.now)
+    }
+
     /// Takes an operator's order, in a cell. Returns whether that bans the journal, or lifts its ban.
     pub fn set_banned(
         &mut self,
@@ -99,12 +122,20 @@ impl Mailbox {
         if before.is_banned() && !slip.is_banned() {
             self.call_all();
         }
+        if slip.lapse.is_called_off() && slip.lapse != before.lapse {
+            Idle::note_use(rows, cell.now)?;
+        }
         let has_dropped = match slip.rules_out(before).filter(|_| journal.root.chain > 0) {
             None => false,
             Some(RuledOut::All) => self.drop_all(cell.relay, journal, rows).map(|()| true)?,
             Some(RuledOut::Facts) => drop_facts(journal, rows).map(|()| true)?,
             Some(RuledOut::Bodies(first)) => {
                 set_aside_from((journal, rows), first, cell.now.wall_s)?
+            }
+            Some(RuledOut::Lapsed(goods)) if goods != goods_digest(journal, rows)? => false,
+            Some(RuledOut::Lapsed(_)) => {
+                self.twinning.owes_purge |= cell.relay.has_moved(self.id);
+                self.drop_all(cell.relay, journal, rows).map(|()| true)?
             }
         };
         if has_dropped {

@@ -272,6 +272,9 @@ impl Mailbox {
             relay.commits.watch(replica.index_digest(relay))?;
             let Replica { journal, rows, .. } = replica;
             relay.commits.watch(journal.save(rows).and_then(|()| rows.commit()))?;
+            if std::mem::take(&mut self.twinning.owes_purge) {
+                relay.commits.watch(relay.depot.purge().map_err(Error::from))?;
+            }
             self.weigh(&relay.cache);
         }
         Ok(())

@@ -97,7 +97,7 @@ impl Mailbox {
         let listed = cell.relay.listing(id, (0, None)).and_then(listed);
         let found = |slip: &mut Slip| {
             let device = (!is_old).then_some(DeviceUse::Seen);
-            slip.merge(Slip::of_founding(device, listed, pass));
+            slip.merge(Slip::of_founding(device, listed, pass).with_lapse_of(slip));
             match is_old {
                 // It is lost for want of a founding, unless the twin that is away brings the first one.
                 true if is_doubted => {}
@@ -119,6 +119,7 @@ impl Mailbox {
     ) -> Result<()> {
         let (id, peer) = (self.id, caller.session.peer);
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
+        is_member.then(|| self.note_use(rows, cell)).transpose()?;
         let is_awaited = is_member && journal.has_waiting_request(rows)?;
         let slip = self.change_and_tell(rows, cell, |slip| {
             cell.follow_lists(id, slip);

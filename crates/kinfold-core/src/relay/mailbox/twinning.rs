@@ -10,6 +10,7 @@ use crate::fact::{FactBody, Run};
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::{OBJECT_BYTES_MAX, TWIN_OFFER_BYTES_MAX};
+use crate::relay::idle::Idle;
 use crate::relay::objects::Arrival;
 use crate::relay::slip::Slip;
 use crate::relay::stake::{Outcome, Stake};
@@ -28,6 +29,8 @@ pub(super) struct Twinning {
     has_unsent_slip: bool,
     /// How often the mailbox has been forgotten while it was in the cache.
     pub life: u64,
+    /// Its goods have lapsed, and may be of an identity that is deleted elsewhere.
+    pub owes_purge: bool,
 }
 
 /// Whether [`Mailbox::stake`] stands for all that the mailbox holds.
@@ -160,6 +163,16 @@ impl Caller<'_> {
         let lost = Some(Gap::Lost);
         OpenGaps { worst: gaps.worst.max(lost), recent: gaps.recent.max(lost), ..gaps }
     }
+}
+
+/// Returns whether the journal has newly stored any goods. Each twin that takes them does the same.
+pub(super) fn note_news_as_use(journal: &Journal, rows: &mut Rows, now: Time) -> Result<bool> {
+    if journal.news.is_empty() { Ok(false) } else { Idle::note_use(rows, now).map(|()| true) }
+}
+
+/// What twins compare, without the slip.
+pub(super) fn goods_digest(journal: &Journal, rows: &mut Rows) -> Result<Digest> {
+    twin_digest(journal, rows, &[])
 }
 
 /// That of a mailbox with these goods and this `slip`.
@@ -334,6 +347,7 @@ impl Mailbox {
         let arrival = Arrival::of(journal, rows, &messages)?;
         let taken = take_from_twin((journal, rows), relay.quota(), messages)?;
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
+        note_news_as_use(journal, rows, now)?;
         if let Some(waking) = relay.waking.get()
             && let Some(needs) = waking.note_twins_news((journal, rows), (relay, now))?
         {

@@ -79,10 +79,14 @@ impl Haul<'_> {
                 .look(|_, _, ledger| Ok(is_open(ledger)))?
                 .then(|| read_whole(self.bucket, self.id, name));
             match read {
-                Some(Err(Miss::OutOfReach | Miss::Short)) if has_asked => continue,
-                Some(Err(miss @ (Miss::OutOfReach | Miss::Short))) => {
-                    self.bucket.probe(self.id)?;
-                    doubt.note(miss, (self.clock)().monotonic_ms);
+                Some(Err(_)) => {
+                    // After a read that has run out of time, this also shows that the bucket is up.
+                    let probed = self.bucket.probe(self.id);
+                    if has_asked {
+                        continue;
+                    }
+                    probed?;
+                    doubt.note((self.clock)().monotonic_ms);
                     chore.unread.insert(name, doubt);
                     if doubt.needs_copy() {
                         self.bucket.note_unreadable(self.id, name);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ObjectName, refill};
 use crate::journal::{Cut, Journal, Load, Place, Usage};
+use crate::limits::MAILBOX_UPLOADS_MAX;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{Hash, Lane, LogId, Result, Time};
 
@@ -16,8 +17,6 @@ const AGE_S: u64 = 7 * 24 * 3600;
 const AGING_BYTES_MIN: u64 = 16 << 10;
 /// After this long, another haul may take the note from one that is writing. A wrong clock only wastes work.
 pub(super) const WRITING_S_MAX: u64 = 20;
-/// Further uploads go through the store.
-const UPLOADS_MAX: usize = 16;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ledger {
@@ -160,7 +159,7 @@ impl Ledger {
 
     /// Says whether there is room for the note, and its name is free.
     pub fn begin_upload(&mut self, name: ObjectName, now: Time) -> bool {
-        self.uploads.len() < UPLOADS_MAX
+        self.uploads.len() < MAILBOX_UPLOADS_MAX
             && !self.has(&name)
             && self.uploads.insert(name, now.wall_s).is_none()
     }

@@ -107,7 +107,9 @@ pub enum Keep {
     /// For as long as it has room, so that no friend has to upload a recovery.
     #[default]
     Always,
-    /// Until a quorum of guardians and every member hold them.
+    /// Until a quorum of guardians and every member hold them, so the bucket stays small. It is not the
+    /// default, since friends' phones then upload each recovery. Choose it for a lone relay whose storage
+    /// costs more than that (journal/switches.md).
     UntilHeld,
 }
 

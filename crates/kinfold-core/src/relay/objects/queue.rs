@@ -6,7 +6,7 @@ use super::ObjectName;
 use super::doubt::Doubt;
 use super::ledger::WRITING_S_MAX;
 use crate::journal::{Away, Journal};
-use crate::limits::OBJECT_BYTES_MAX;
+use crate::limits::{BUCKET_CHORES_MAX, OBJECT_BYTES_MAX};
 use crate::{JournalId, Lane, LogId};
 
 /// A haul waits for this many tendings with no upload, so that objects are few and large.
@@ -16,8 +16,6 @@ const QUICK_TRIES: u8 = 4;
 /// A write that got no answer may land once the bucket is back. So its journal's objects are listed after this many
 /// tendings with the bucket up. Its note is stale by then.
 const LATE_TENDINGS: u64 = WRITING_S_MAX + 2;
-/// Further mailboxes are left to the sweep.
-const WAITING_MAX: usize = 65_536;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -117,7 +115,7 @@ impl Queue {
     }
 
     pub fn add(&mut self, id: JournalId, change: impl FnOnce(&mut Chore)) {
-        if self.chores.len() < WAITING_MAX || self.chores.contains_key(&id) {
+        if self.chores.len() < BUCKET_CHORES_MAX || self.chores.contains_key(&id) {
             let chore = self.chores.entry(id).or_default();
             change(chore);
             self.due.extend((!self.running.contains(&id) && chore.falls_due()).then_some(id));
@@ -125,7 +123,7 @@ impl Queue {
     }
 
     pub fn note_unanswered(&mut self, id: JournalId) {
-        if self.unanswered.len() < WAITING_MAX {
+        if self.unanswered.len() < BUCKET_CHORES_MAX {
             self.unanswered.insert(id, self.tendings_up + LATE_TENDINGS);
         }
     }

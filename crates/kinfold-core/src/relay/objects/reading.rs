@@ -53,7 +53,7 @@ impl Caller<'_> {
             match miss {
                 Miss::Lost if refill::is_wanted(journal, rows, &name)? => {}
                 Miss::Lost => relay.objects.plan(id, |chore| _ = chore.lost.insert(name)),
-                Miss::OutOfReach | Miss::Late | Miss::Short => relay.note_short(id),
+                Miss::OutOfReach => relay.note_short(id),
             }
         }
         Ok(!has_stalled)
@@ -73,6 +73,10 @@ impl Mailboxes {
         // Whole rows, if the next are as long as this one.
         let range = wanted.start..wanted.start + bytes.next_multiple_of(wanted.len().max(1));
         let all_bytes = self.objects.read_bytes.clone();
+        if all_bytes.load(Relaxed) >= self.limits.window_bytes {
+            // Its own earlier reads may be all that is in the way.
+            supply.drop_reads();
+        }
         let has_room = all_bytes.fetch_add(range.len(), Relaxed) < self.limits.window_bytes;
         let read =
             Arc::new(Read { object, range: range.clone(), result: Default::default(), all_bytes });
@@ -86,7 +90,7 @@ impl Mailboxes {
             Some(bucket) => {
                 let (id, queue) = (journal.id, self.objects.queue.clone());
                 let deliver = move |result| {
-                    if matches!(result, Err(Miss::OutOfReach | Miss::Short)) {
+                    if matches!(result, Err(Miss::OutOfReach)) {
                         lock(&queue).add(id, |chore| chore.doubt(object));
                     }
                     deliver(result);

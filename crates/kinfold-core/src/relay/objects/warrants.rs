@@ -218,3 +218,9 @@ fn seal(waits: &Waits) -> Vec<u8> {
 fn unseal(bytes: &[u8]) -> Option<Waits> {
     decode::<(Waits, Hash)>(bytes).map(|(waits, _)| waits).filter(|waits| seal(waits) == bytes)
 }
+
+#[test]
+fn stored_waits_of_the_first_format_are_read() {
+    let stored = "0107092023403f22022bf881b131bf5cc3cc2d4604f7077f428f95bb2a9d0f327c7b82e9";
+    assert_eq!(unseal(&hex::decode(stored).unwrap()), Some([(7, 9)].into()));
+}

@@ -25,6 +25,8 @@ use std::sync::{Arc, Mutex, Weak};
 use serde::{Deserialize, Serialize};
 
 pub use self::budget::PushBudget;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) use self::cell::fuzzing as letters;
 use self::plan::Plan;
 pub use self::question::MailboxRank;
 use self::record::{Change, Sent};

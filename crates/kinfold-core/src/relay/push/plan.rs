@@ -169,6 +169,11 @@ impl Plan {
         self.looks.arm(phone, at_ms);
     }
 
+    /// The same, and no sooner, unless it gets a new note or a push falls due.
+    pub fn put_off(&mut self, phone: PeerKey, at_ms: u64) {
+        self.looks.set(phone, Some(at_ms));
+    }
+
     pub fn close(&mut self, store: &Alone, now_ms: u64) -> Result<()> {
         let phones = self.held.keys().map(|phone| (*phone, Occasion::Notes)).collect();
         self.look_at_all(store, phones, Turns::ALL, now_ms).map(drop)
@@ -320,7 +325,7 @@ impl Plan {
     /// Takes back a look whose record was not stored, and makes it again at `again_ms`.
     pub fn undo(&mut self, look: Look, again_ms: u64) {
         self.hold_again(look.phone, look.notes);
-        self.looks.set(look.phone, Some(again_ms));
+        self.put_off(look.phone, again_ms);
     }
 
     /// Puts `older` notes before those that have come since their look began.

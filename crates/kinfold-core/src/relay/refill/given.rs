@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::STAMPED_PHONES_MAX;
 use crate::rows::{RowKey, Rows};
 use crate::wire::{Generation, Stamp};
 use crate::{PeerKey, Result};
-
-/// With this many, it says nothing of further phones.
-const PHONES_MAX: usize = 64;
 
 /// A crash may lose its last changes, so it rules a stamp out only within the generation and the run that it names.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,7 +27,7 @@ impl Given {
 
     /// Call it at the first version of a generation.
     pub fn begin(mut self, rows: &mut Rows, run: u64, generation: Generation) -> Result<()> {
-        if self.stamps.len() >= PHONES_MAX {
+        if self.stamps.len() >= STAMPED_PHONES_MAX {
             self.stamps.clear();
         }
         rows.put(&row(), &Self { run, generation, ..self })
@@ -38,15 +36,22 @@ impl Given {
     /// Whether `phone` cannot have got the stamp `seen` in this history.
     pub fn rules_out(&self, run: u64, phone: PeerKey, seen: Stamp) -> bool {
         (run, seen.generation) == (self.run, self.generation)
-            && self.stamps.get(&name(phone)).map_or(self.stamps.len() < PHONES_MAX, |last| {
-                last.generation != seen.generation || last.version < seen.version
-            })
+            && self
+                .stamps
+                .get(&name(phone))
+                .map_or(self.stamps.len() < STAMPED_PHONES_MAX, |last| {
+                    last.generation != seen.generation || last.version < seen.version
+                })
             && seen.version > 0
     }
 
     pub fn note(mut self, rows: &mut Rows, phone: PeerKey, stamp: Stamp) -> Result<()> {
         let is_new = self.stamps.insert(name(phone), stamp) != Some(stamp);
-        if is_new && self.stamps.len() <= PHONES_MAX { rows.put(&row(), &self) } else { Ok(()) }
+        if is_new && self.stamps.len() <= STAMPED_PHONES_MAX {
+            rows.put(&row(), &self)
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -11,10 +11,9 @@ mod model;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::limits::FORMER_GENERATIONS_MAX;
 use crate::wire::Stamp;
 
-/// Earlier generations go to the archive.
-const FORMER_MAX: usize = 64;
 /// This many stay in the row that 0.8.0 reads, whose relays may share the store.
 const SHARED_MAX: usize = 8;
 
@@ -85,7 +84,7 @@ impl Lineage {
             let version = known.fold(stamp.version, |version, it| version.max(it.version));
             self.former.insert(0, Stamp { version, ..stamp });
         }
-        self.former.truncate(FORMER_MAX);
+        self.former.truncate(FORMER_GENERATIONS_MAX);
         let [a, b, c, d, ..] = Hash::of("kinfold 1 generation", &(&self, run, salt)).0;
         (self.stamp, self.run) = (Stamp { generation: [a, b, c, d], version: 0 }, run);
     }

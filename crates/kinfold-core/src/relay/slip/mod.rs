@@ -8,12 +8,14 @@
 //! | `counts.rs` | Counting events so that no two share a count |
 //! | `gaps.rs` | The gaps that have been opened, and who has filled them |
 //! | `breaks.rs` | The breaks in a recovery's wait |
+//! | `lapse.rs` | Agreeing to forget a mailbox that nobody uses |
 //! | `age.rs` | What one relay notes beside the slip: since when it knows of a gap |
 
 mod age;
 mod breaks;
 mod counts;
 mod gaps;
+mod lapse;
 #[cfg(test)]
 mod tests;
 
@@ -25,21 +27,22 @@ pub(super) use self::breaks::Spell;
 pub(super) use self::counts::Author;
 use self::gaps::Filling;
 pub(super) use self::gaps::Openings;
+use self::lapse::Lapse;
 use super::absence::Placing;
 use super::bans::BanOrder;
 use super::objects::Spot;
 use crate::ids::encode;
+use crate::layout::IMPORT_GENERATION;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{DeviceUse, Gap, Stamp};
+use crate::wire::{DeviceUse, Digest, Gap, Stamp};
 use crate::{Hash, Pass, PeerKey, Result};
-
-const FIRST_GENERATION: u64 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Slip {
     pub gaps: Filling,
     pub breaks: Breaks,
-    /// Unless no device is known to have asked.
+    pub lapse: Lapse,
+    /// Unless no device is known to have asked since the goods last lapsed.
     pub device: Option<DeviceUse>,
     /// The newest list that any of the three has taken into account.
     pub listed: Option<Listed>,
@@ -69,6 +72,8 @@ pub(super) enum RuledOut {
     Facts,
     /// The pending facts whose bodies lie in an object, from here on.
     Bodies(Spot),
+    /// All, if they have this digest. Any others have been used since, or are from an old disk.
+    Lapsed(Digest),
 }
 
 impl Slip {
@@ -78,7 +83,7 @@ impl Slip {
 
     /// Its row as it is stored and sent, or nothing if it has none.
     pub fn bytes(rows: &mut Rows) -> Result<Vec<u8>> {
-        Ok(rows.first_bytes(&row(), &row().next())?.map(|(_, bytes)| bytes).unwrap_or_default())
+        Ok(rows.bytes(&row())?.unwrap_or_default())
     }
 
     pub fn save(&self, rows: &mut Rows) -> Result<()> {
@@ -89,7 +94,10 @@ impl Slip {
     pub fn merge(&mut self, other: Self) {
         self.gaps.merge(other.gaps);
         self.breaks.merge(other.breaks);
-        self.device = self.device.into_iter().chain(other.device).min();
+        let devices = [(self.lapse, self.device), (other.lapse, other.device)];
+        self.lapse.merge(other.lapse);
+        let current = devices.into_iter().filter(|it| it.0.last_done() == self.lapse.last_done());
+        self.device = current.filter_map(|(_, device)| device).min();
         self.listed = self.listed.take().max(other.listed);
         self.pass = self.pass.into_iter().chain(other.pass).max_by_key(encode);
         self.bans = self.bans.max(other.bans);
@@ -109,7 +117,7 @@ impl Slip {
         self.vouched |= bits;
         if self.vouched == u8::MAX {
             // A later generation may have lost saves that no old relay has seen.
-            self.gaps.found(FIRST_GENERATION);
+            self.gaps.found(IMPORT_GENERATION);
         }
     }
 
@@ -121,7 +129,12 @@ impl Slip {
         if ours.is_banned() {
             self.bans = ours.bans;
         }
-        self
+        self.with_lapse_of(ours)
+    }
+
+    /// Has it speak of the goods that a mailbox with the slip `ours` has now.
+    pub fn with_lapse_of(self, ours: &Self) -> Self {
+        Self { lapse: ours.lapse, ..self }
     }
 
     /// That of a mailbox whose genesis a phone has just given.
@@ -186,6 +199,14 @@ impl Slip {
         self.gaps.open(Gap::Lost, author);
     }
 
+    /// Notes that the author finds these `goods` idle. If they lapse, the gap keeps an old disk's from counting as current.
+    pub fn mark_idle(&mut self, goods: Digest, author: Author) {
+        if self.lapse.mark(author.site, goods) {
+            self.device = None;
+            self.gaps.open(Gap::Lost, author);
+        }
+    }
+
     /// What this slip rules out of the goods that were held with an `earlier` one.
     pub fn rules_out(&self, earlier: &Self) -> Option<RuledOut> {
         if self.is_banned() {
@@ -194,7 +215,10 @@ impl Slip {
         if self.fresh_starts > earlier.fresh_starts {
             return Some(RuledOut::Facts);
         }
-        (self.set_aside > earlier.set_aside).then_some(RuledOut::Bodies(self.set_aside.1))
+        if self.set_aside > earlier.set_aside {
+            return Some(RuledOut::Bodies(self.set_aside.1));
+        }
+        self.lapse.lapsed_since(earlier.lapse).map(RuledOut::Lapsed)
     }
 
     /// Drops the rows of a mailbox that belong neither to its journal nor to its slip.

@@ -9,6 +9,7 @@ use super::inflow::Inflow;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
+use crate::relay::stake::Settled;
 use crate::relay::{Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
@@ -102,11 +103,15 @@ impl TwinLink {
         }
         self.relay.twins.iter().for_each(|twins| self.relay.notice_resumption(twins, now));
         self.with_twin(|twin| twin.links.get_mut(&self.lane).map(|it| it.quiet_ms = None));
+        let mut settled = Settled::default();
         while !frame.is_empty() && self.end().is_none() {
             let (whole, is_greeted) = (frame, self.with_twin(|it| it.is_greeted(self.lane)));
             match (TwinMessage::take(&mut frame), is_greeted) {
                 (Some(TwinMessage::Hello(hello, origin, generation)), Some(false)) => {
                     self.on_hello(hello, (origin, generation), now)
+                }
+                (Some(TwinMessage::Holds(holds)), Some(true)) if self.lane == TwinLane::Rounds => {
+                    settled.join(self.on_holds(holds, now))
                 }
                 (Some(message), Some(true)) => match (message.mailbox(), self.lane) {
                     (Some(id), TwinLane::Rounds) => {
@@ -221,7 +226,6 @@ impl TwinLink {
             (TwinMessage::Differs { round, id }, TwinLane::Rounds) => {
                 self.on_differs(round, id, now)?
             }
-            (TwinMessage::Holds(holds), TwinLane::Rounds) => self.on_holds(holds, now),
             (TwinMessage::Spell(spell), TwinLane::Rounds) => {
                 self.with_twin(|twin| twin.spells.theirs = Some(spell));
             }

@@ -59,6 +59,8 @@ pub use self::later::with_new_goods;
 pub use self::link::{TwinEnd, TwinLink};
 pub use self::moves::Arrival;
 use self::moves::Peer;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) use self::objects::messages_about_objects;
 use self::wire::TwinMessage;
 pub(super) use self::wire::{Goods, Lacks};
 use super::alone::Alone;
@@ -106,6 +108,8 @@ pub(super) struct Twins {
     returns: AtomicU64,
     /// Whether each twin in reach has said that it is short of room.
     are_others_short: AtomicBool,
+    /// Whether it and a twin in reach were sure at the last review.
+    was_in_sure_pair: AtomicBool,
 }
 
 #[derive(Default)]
@@ -177,7 +181,7 @@ impl Twins {
         let (membership, state) = (RwLock::new(membership), Mutex::new(state));
         let (saving_note, has_changed, cut_off_ms) =
             (Mutex::new(()), false.into(), u64::MAX.into());
-        let (returns, are_others_short, is_first_start) = Default::default();
+        let (returns, are_others_short, was_in_sure_pair, is_first_start) = Default::default();
         Self {
             membership,
             depot,
@@ -187,6 +191,7 @@ impl Twins {
             cut_off_ms,
             returns,
             are_others_short,
+            was_in_sure_pair,
             is_first_start,
         }
     }

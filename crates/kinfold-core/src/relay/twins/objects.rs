@@ -1,11 +1,13 @@
 //! What twins tell each other about their objects.
 
-use super::wire::{Lacks, TwinMessage};
+use super::wire::{Goods, Lacks, TwinMessage};
 use super::{State, TwinLane, TwinLink};
+use crate::fact::{FactBody, Run};
 use crate::limits::TWIN_DISKS_MET_MAX;
 use crate::relay::Mailboxes;
 use crate::relay::mailbox::Replica;
-use crate::{JournalId, Result, Time};
+use crate::wire::Message;
+use crate::{JournalId, Lane, Result, Time};
 
 impl State {
     pub(super) fn note_met(&mut self, generation: u64) {
@@ -27,6 +29,22 @@ impl Mailboxes {
             return Vec::new();
         };
         twins.state().twins.values().filter_map(|twin| twin.generation).collect()
+    }
+
+    /// Whether these goods must wait until their sender has hauled their chunks, and can send the places. Otherwise a
+    /// relay that hauls late would grow by all that its twins have hauled.
+    pub(super) fn awaits_haul_of(&self, Goods { mut messages, .. }: Goods) -> bool {
+        let bytes = self.depot.held_bytes() + messages.len() as u64;
+        let has_chunks =
+            |run: &Run| run.log.lane == Lane::Bulk && run.bodies.iter().any(FactBody::may_leave);
+        let mut all = std::iter::from_fn(|| {
+            let message;
+            (message, messages) = Message::read(messages)?;
+            message
+        });
+        self.objects.has_bucket()
+            && bytes > self.limits.reserved_bytes_max()
+            && all.any(|message| message.run().is_some_and(has_chunks))
     }
 
     pub(in crate::relay) fn tell_twins_of_loss(&self, lacks: Lacks) {
@@ -58,4 +76,15 @@ impl TwinLink {
             |_: &mut _, it: &mut Replica| self.relay.ask_twins((&it.journal, &mut it.rows), None);
         self.relay.look_into(id, now, ask).map(drop)
     }
+}
+
+/// One of each kind, for a fuzzer to start from.
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) fn messages_about_objects(id: JournalId, last: crate::Head) -> [Vec<u8>; 3] {
+    let (object, hash) = ([1; 8], crate::Hash([1; 32]));
+    let wanted = vec![crate::wire::Stretch { first: 1, last }];
+    let bodies = vec![crate::journal::Away { hash, object, at: 0, bytes: 1 }];
+    let lacks = TwinMessage::Lacks(Lacks { id, objects: vec![object], wanted });
+    [lacks, TwinMessage::Places { id, bodies }, TwinMessage::Hauled { id }]
+        .map(|message| crate::ids::encode(&message))
 }

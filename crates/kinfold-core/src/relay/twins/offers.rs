@@ -14,7 +14,9 @@ impl TwinLink {
         let relay = &self.relay;
         let certainty = relay.certainty_of(id);
         let ours = relay.locked(id, |mailbox| {
-            mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
+            if !relay.awaits_haul_of(goods) {
+                mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
+            }
             // The next sync must cover all that the digest stands for, even if the mailbox is busy then.
             mailbox.save_or_forget(relay, now)?;
             mailbox.twin_digest(relay, now)

@@ -109,7 +109,11 @@ impl TwinLink {
         now: Time,
     ) -> Result<()> {
         let relay = &self.relay;
-        if self.with_pull(id, number, |_| ()).is_some() && self.admits(goods.messages.len()) {
+        let is_wanted =
+            self.with_pull(id, number, |_| ()).is_some() && self.admits(goods.messages.len());
+        if is_wanted && relay.awaits_haul_of(goods) {
+            self.go_on((id, number), (INTERRUPTED, Certainty::Damaged), now)?;
+        } else if is_wanted {
             let take = |goods: Goods, share| {
                 relay.locked(id, |mailbox| mailbox.take_from_twin(relay, (goods, share), now))
             };

@@ -61,6 +61,11 @@ impl Mailboxes {
         })
     }
 
+    /// Whether this relay and a twin in reach are sure, if it has twins. That may be a moment old, so no answer rests on it.
+    pub(in crate::relay) fn is_in_sure_pair(&self) -> bool {
+        self.twins.as_ref().is_none_or(|twins| twins.was_in_sure_pair.load(Relaxed))
+    }
+
     /// Call it after a twin has spoken or has been given something to reply to, and after any change of certainty.
     pub(super) fn review_twins(&self, twins: &Twins, state: &mut State, now: Time) {
         state.now_ms = state.now_ms.max(now.monotonic_ms);
@@ -95,6 +100,7 @@ impl Mailboxes {
 
         let (certainty, serves_all) = (state.disk.certainty, !state.moves.is_awaited());
         let sure_twins = state.twins.values().filter(|it| it.is_sure_and_in_reach()).count();
+        twins.was_in_sure_pair.store(certainty == Certainty::Sure && sure_twins > 0, Relaxed);
         for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
             let has_sure_third =
                 certainty == Certainty::Sure && sure_twins > twin.is_sure_and_in_reach().into();

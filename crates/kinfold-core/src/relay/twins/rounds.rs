@@ -15,7 +15,7 @@ use super::wire::{Goods, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink};
 use crate::ids::encode_into;
 use crate::limits::TWIN_FRAME_BYTES_FULL;
-use crate::relay::stake::{Outcome, Stake};
+use crate::relay::stake::{Outcome, Settled, Stake};
 use crate::relay::{CELL_WAIT_MS, Mailboxes};
 use crate::{JournalId, Result, Time};
 
@@ -70,6 +70,14 @@ enum Verdict {
     Doubted,
 }
 
+impl Progress {
+    fn note_taken(&mut self, round: u64, certainty: Certainty) {
+        if self.taken <= round {
+            (self.taken, self.certainty) = (round, certainty);
+        }
+    }
+}
+
 impl Rounds {
     pub fn last_begun(&self) -> u64 {
         self.begun
@@ -97,7 +105,7 @@ impl Rounds {
     pub fn fail(&mut self, id: JournalId) {
         let sent = self.open.remove(&id).into_iter().flat_map(|open| open.stakes);
         let stakes = sent.map(|sent| sent.stake).chain(self.next.remove(&id));
-        stakes.for_each(|stake| stake.settle(Outcome::Unknown));
+        stakes.for_each(|stake| drop(stake.settle(Outcome::Unknown)));
     }
 
     /// The same for all mailboxes.
@@ -142,11 +150,7 @@ impl State {
         round: u64,
         certainty: Certainty,
     ) {
-        self.advance(id, site, |it| {
-            if it.taken <= round {
-                (it.taken, it.certainty) = (round, certainty);
-            }
-        });
+        self.advance(id, site, |it| it.note_taken(round, certainty));
     }
 
     /// Notes that it has tried in vain.
@@ -170,18 +174,29 @@ impl State {
     }
 
     pub(super) fn settle_all(&mut self) {
-        Vec::from_iter(self.rounds.open.keys().copied()).into_iter().for_each(|id| self.settle(id));
+        self.settle_each(Vec::from_iter(self.rounds.open.keys().copied()));
     }
 
-    fn advance(&mut self, id: JournalId, site: Site, change: impl FnOnce(&mut Progress)) {
-        if let Some(open) = self.rounds.open.get_mut(&id) {
-            change(open.twins.entry(site).or_default());
-            self.settle(id);
-        }
+    fn advance(
+        &mut self,
+        id: JournalId,
+        site: Site,
+        change: impl FnOnce(&mut Progress),
+    ) -> Settled {
+        let Some(open) = self.rounds.open.get_mut(&id) else { return Settled::default() };
+        change(open.twins.entry(site).or_default());
+        self.settle(id)
+    }
+
+    fn settle_each(&mut self, ids: Vec<JournalId>) -> Settled {
+        let mut settled = Settled::default();
+        ids.into_iter().for_each(|id| settled.join(self.settle(id)));
+        settled
     }
 
     /// The lock is held meanwhile, so that news leaves in order.
-    fn settle(&mut self, id: JournalId) {
+    fn settle(&mut self, id: JournalId) -> Settled {
+        let mut settled = Settled::default();
         while let Some(verdict) = self.verdict(id)
             && let Some(open) = self.rounds.open.get_mut(&id)
             && let Some(Sent { stake, .. }) = open.stakes.pop_front()
@@ -193,8 +208,9 @@ impl State {
                 stake.doubt();
                 self.counts.doubted_rounds += 1;
             }
-            stake.settle(Outcome::Kept);
+            settled.join(stake.settle(Outcome::Kept));
         }
+        settled
     }
 
     /// That on the mailbox's oldest stake, unless it has to wait.
@@ -232,6 +248,11 @@ impl Mailboxes {
         let stake = self.twins.as_ref()?.state().rounds.next.entry(id).or_default().clone();
         self.urge_round();
         Some(stake)
+    }
+
+    /// Whether a round of that mailbox can end, as far as the layout goes.
+    pub(in crate::relay) fn ends_rounds_of(&self, id: JournalId) -> bool {
+        self.twins.as_ref().is_some_and(|twins| twins.state().moves.needed_certainty(id).is_some())
     }
 
     /// Sends the twins the round that a commit is about to sync.
@@ -282,16 +303,22 @@ impl Mailboxes {
             }
         }
         state.rounds.synced = state.rounds.begun;
-        std::mem::take(&mut state.rounds.syncing).into_iter().for_each(|id| state.settle(id));
+        let synced = std::mem::take(&mut state.rounds.syncing);
+        let settled = state.settle_each(synced);
+        drop((state, settled));
     }
 }
 
 impl TwinLink {
-    pub(super) fn on_holds(&self, Holds { round, id, equal }: Holds, now: Time) {
-        self.on_reply(round, now, |state| {
-            state.advance(id, self.site, |it| it.given = it.given.max(round));
-            equal.inspect(|certainty| state.note_taken(id, self.site, round, *certainty));
+    pub(super) fn on_holds(&self, Holds { round, id, equal }: Holds, now: Time) -> Settled {
+        let settled = self.on_reply(round, now, |state| {
+            let mut settled = state.advance(id, self.site, |it| it.given = it.given.max(round));
+            if let Some(certainty) = equal {
+                settled.join(state.advance(id, self.site, |it| it.note_taken(round, certainty)));
+            }
+            settled
         });
+        settled.unwrap_or_default()
     }
 
     pub(super) fn on_differs(&self, round: u64, id: JournalId, now: Time) -> Result<()> {

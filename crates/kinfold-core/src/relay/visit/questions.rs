@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use super::{Arrived, Visit};
 use crate::relay::CELL_WAIT_MS;
+use crate::relay::line::door::{Entry, Errand, Threshold};
 use crate::relay::stake::{Outcome, Stake, Tick};
 use crate::relay::twins::Passed;
 use crate::shed::Shed;
+use crate::sync::{BUSY_MS, UNREACHED_MS};
 use crate::wire::Message;
 use crate::{JournalId, Time};
 
@@ -23,6 +25,7 @@ struct Waiting {
     batch: Arrived,
     /// Without one, it waits only for those before it.
     stake: Option<Arc<Stake>>,
+    entry: Option<Entry>,
     came_at: Tick,
     came_ms: u64,
 }
@@ -52,17 +55,22 @@ impl Questions {
 }
 
 impl Visit {
-    /// Has a batch handled at once, or after its round.
-    pub(super) fn line_up(&mut self, mut batch: Arrived, now: Time) {
+    /// Has a batch handled at once, or after its round. The door may refuse a question, but no goods ahead of it.
+    pub(super) fn line_up(&mut self, mut batch: Arrived, threshold: Threshold, now: Time) {
         let Some(id) = batch.id.filter(|_| self.relay.twins.is_some()) else {
             return self.batches.push_back(batch);
         };
         let first = batch.messages.iter().position(needs_round);
         if !self.questions.waiting.contains_key(&id) {
             let Some(first) = first else { return self.batches.push_back(batch) };
+            let is_refused =
+                self.errand(id, &batch).is_some_and(|errand| !threshold.admits(errand));
             if first > 0 {
                 let messages = batch.messages.drain(..first).collect();
                 self.batches.push_back(Arrived { messages, is_hurried: true, ..batch });
+            }
+            if is_refused {
+                return self.refuse(id, BUSY_MS);
             }
         }
         // The channel keeps the mailbox in the cache, which so remembers the round.
@@ -71,7 +79,11 @@ impl Visit {
         }
         let stake = first.and_then(|_| self.relay.join_round(id));
         stake.iter().for_each(|stake| stake.tell(&self.inbox));
-        let waiting = Waiting { batch, stake, came_at: self.came_at, came_ms: now.monotonic_ms };
+        // The rounds of a partition that is between two cells wait for that, and take no room from others.
+        let entry = (stake.is_some() && self.relay.ends_rounds_of(id))
+            .then(|| self.relay.line.door.enter());
+        let waiting =
+            Waiting { batch, stake, entry, came_at: self.came_at, came_ms: now.monotonic_ms };
         self.questions.waiting.entry(id).or_default().push_back(waiting);
     }
 
@@ -82,7 +94,10 @@ impl Visit {
         };
         let mut late = Vec::new();
         self.questions.waiting.retain(|id, line| {
-            while let Some(Waiting { batch, stake, came_at, .. }) = line.pop_front_if(is_ready) {
+            while let Some(Waiting { batch, stake, entry, came_at, .. }) =
+                line.pop_front_if(is_ready)
+            {
+                entry.into_iter().for_each(|entry| entry.pass(now.monotonic_ms));
                 let passed = stake.map(|it| Passed { came_at, is_doubted: it.is_doubted() });
                 self.questions.passed.extend(passed.map(|passed| (*id, passed)));
                 self.batches.push_back(batch);
@@ -94,7 +109,18 @@ impl Visit {
             late.extend((is_late == Some(true)).then_some(*id));
             is_late == Some(false)
         });
-        late.into_iter().for_each(|id| self.refuse_unreached(id));
+        late.into_iter().for_each(|id| self.refuse(id, UNREACHED_MS));
+    }
+
+    /// What the door takes it for, if it has a question. A phone sends nothing else again after `busy`.
+    fn errand(&self, id: JournalId, batch: &Arrived) -> Option<Errand> {
+        let has_begun = self.questions.passed.contains_key(&id) && !self.held.is_refused(id);
+        let errand = match batch.messages.iter().any(Message::is_goods) {
+            true => Errand::Goods,
+            false if batch.is_hurried || has_begun => Errand::Question,
+            false => Errand::Survey,
+        };
+        batch.messages.iter().any(|it| matches!(it, Message::Ask(_))).then_some(errand)
     }
 }
 

@@ -12,7 +12,7 @@ use crate::relay::line::{Need, Verdict};
 use crate::relay::mailbox::Caller;
 use crate::relay::{Mailbox, lock};
 use crate::statement::{Kind, Statement};
-use crate::sync::{BUSY_MS, CROWD_MS, Turn};
+use crate::sync::{BUSY_MS, CROWD_MS, Turn, UNREACHED_MS};
 use crate::wire::Message;
 use crate::{DiskError, Error, JournalId, Lane, Result, Time};
 
@@ -141,7 +141,7 @@ impl Visit {
         // What was refused may have said that the journal is not new.
         let is_genesis = |message: &Message| matches!(message, Message::Commit(0, _));
         if self.held.is_refused(id) && batch.messages.iter().any(is_genesis) {
-            self.refuse_unreached(id);
+            self.refuse(id, UNREACHED_MS);
             return Ok(None);
         }
         let mailbox = match batch.is_hurried {
@@ -163,10 +163,10 @@ impl Visit {
         Ok(None)
     }
 
-    pub(super) fn refuse_unreached(&mut self, id: JournalId) {
+    pub(super) fn refuse(&mut self, id: JournalId, retry_ms: u32) {
         self.put_off.remove(&id);
         self.backlogs.remove(&id);
-        self.held.refuse_unreached((&mut self.session, &mut self.counters), id);
+        self.held.refuse((&mut self.session, &mut self.counters), id, retry_ms);
     }
 
     /// If not, the link waits, or all that it has asked for is refused.

@@ -3,12 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::journal::{Journal, News};
-use crate::limits::CHUNK_BYTES;
+use crate::limits::{ARRIVALS_MAX, CHUNK_BYTES};
 use crate::rows::{RowKey, Rows, Table};
 use crate::{Lane, LogId, Result};
-
-/// Beyond this many in one journal, neighbours count as one value.
-const ARRIVALS_MAX: usize = 128;
 
 /// The oldest first. A phone has none.
 #[derive(Default, Serialize, Deserialize)]

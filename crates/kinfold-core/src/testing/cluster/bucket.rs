@@ -29,8 +29,6 @@ pub struct BucketState {
     pub hung: Option<Vec<Delivery>>,
     /// The reads of these objects fail.
     pub unreadable: Vec<ObjectName>,
-    /// The reads of these break off.
-    pub short: Vec<ObjectName>,
     /// Listings fail.
     pub hides_names: bool,
     /// Listings leave out these objects.
@@ -129,9 +127,6 @@ impl Bucket for MemoryBucket {
         state.reads += 1;
         if state.unreadable.contains(&name) {
             return deliver(Err(Miss::OutOfReach));
-        }
-        if state.short.contains(&name) {
-            return deliver(Err(Miss::Short));
         }
         let object = state.objects.get(&(id, name));
         let part = object.and_then(|it| it.get(range.start..range.end.min(it.len())));

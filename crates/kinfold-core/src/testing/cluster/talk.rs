@@ -6,6 +6,7 @@ use crate::ids::decode;
 use crate::journal::{Journal, Segment};
 use crate::limits::Limits;
 use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Body, Slot, Statement};
 use crate::sync::{Access, Intake, Quota, Taken};
 use crate::wire::{Header, Message, short_name};
 use crate::{JournalId, PeerKey};
@@ -47,6 +48,7 @@ pub(super) fn offer((mut journal, mut rows): (Journal, Rows), goods: &[u8]) -> O
     if message.as_ref().is_some_and(|goods| is_set_aside(&journal, &mut rows, goods)) {
         return None;
     }
+    let early = message.as_ref().and_then(|goods| early_receipt(&journal, &mut rows, goods));
     let intake = Intake {
         journal: &mut journal,
         rows: &mut rows,
@@ -57,7 +59,20 @@ pub(super) fn offer((mut journal, mut rows): (Journal, Rows), goods: &[u8]) -> O
         allocate: &mut || 1,
         phone: None,
     };
-    intake.take(message).ok()
+    let mut taken = intake.take(message).ok()?;
+    // The intake passes it over for one with a higher version. With its facts, it may yet replace that (R3).
+    taken.early.extend(early.filter(|_| taken.refused == 0 && taken.early.is_empty()));
+    Some(taken)
+}
+
+/// The slot and version of `goods`, if they are a receipt whose facts a living journal lacks.
+fn early_receipt(journal: &Journal, rows: &mut Rows, goods: &Message) -> Option<(Slot, u64)> {
+    let Message::Statement(receipt @ Statement { body: Body::Receipt { heads, .. }, .. }) = goods
+    else {
+        return None;
+    };
+    let is_early = !journal.epoch.has_ended() && !journal.not_held(rows, heads).ok()?.is_empty();
+    is_early.then(|| (receipt.slot(), receipt.version))
 }
 
 /// Whether `goods` are among the rows that wait for a refill. One frame can bring them and start that refill.

@@ -51,6 +51,46 @@ fn a_sleeper_holds_a_deal_up_for_a_week_at_each_step_whatever_the_clocks_say() {
     assert!(world.done(OWNER, change));
 }
 
+/// A change that is proposed on day 17, behind an earlier one, and waits for a sleeper's word until day 24.
+/// If `overwrites`, a compaction falls due on day 7, and gives way until day 21.
+fn a_week_into_a_second_change(overwrites: bool) -> (World, OperationId) {
+    let mut world = World::with_limits(2, |limits| limits.journal_bytes_max = 1 << 20);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.put(OWNER, if overwrites { "photo" } else { "note" }, b"small");
+    world.run();
+    let first = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    wake_after(&mut world, 7 * DAY_S, &ROSTER);
+    wake_after(&mut world, 10 * DAY_S, &AWAKE);
+    let second = change_guardians(&mut world, &GUARDIANS, &[]);
+    for _ in 0..2 {
+        world.approve_all(&AWAKE[1..]);
+        world.run();
+    }
+    assert!(world.done(OWNER, first) && !is_queued(&world, second));
+    wake_after(&mut world, 4 * DAY_S + 3600, &AWAKE);
+    world.approve_all(&AWAKE[1..]);
+    wake_after(&mut world, 3 * DAY_S, &AWAKE);
+    (world, second)
+}
+
+#[test]
+fn a_second_change_waits_a_week_for_a_sleeper_and_two_at_most_beside_a_compaction() {
+    let (world, change) = a_week_into_a_second_change(false);
+    assert!(world.done(OWNER, change));
+    let (mut world, change) = a_week_into_a_second_change(true);
+    world.pass_a_week();
+    assert!(world.done(OWNER, change));
+    assert_eq!(world.call(OWNER, Node::space).unwrap().waiting_bytes, 100_000);
+}
+
+#[test]
+#[should_panic(expected = "its week has begun again")]
+fn known_issue_an_overdue_compaction_costs_a_guardian_change_no_second_week() {
+    let (world, change) = a_week_into_a_second_change(true);
+    assert!(world.done(OWNER, change), "its week has begun again");
+}
+
 #[test]
 fn guardians_who_wake_days_apart_all_get_shares_that_their_old_vaults_do_not_open() {
     let mut world = World::new(2);

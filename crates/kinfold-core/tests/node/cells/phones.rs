@@ -6,12 +6,12 @@ use kinfold_core::*;
 use super::{TWINS, founded, stored, wipe};
 use crate::world::*;
 
-fn is_caught_up(world: &mut World, phone: usize) -> bool {
+pub fn is_caught_up(world: &mut World, phone: usize) -> bool {
     world.call(phone, |node| Ok(node.is_caught_up())).unwrap()
 }
 
 /// Starts a `sync`.
-fn sync(world: &mut World, phone: usize) {
+pub fn sync(world: &mut World, phone: usize) {
     world.set_online(phone, true);
     let begin = |node: &mut Node| {
         node.set_hurry(true);
@@ -198,4 +198,34 @@ fn too_few_witnesses_of_a_wiped_cell_fall_silent_though_they_lack_a_photo() {
     let frames = world.frames.iter().map(|(.., frame)| tap::describe(frame));
     let said = frames.filter(|frame| frame.contains("Filled")).count();
     assert!((2..10).contains(&said), "{said} times");
+}
+
+#[test]
+fn after_a_cell_has_forgotten_their_mailbox_no_phone_catches_up_until_a_quorum_has_filled_it() {
+    let mut world = founded();
+    world.only(&[OWNER, GUARDIANS[0], GUARDIANS[1], GUARDIANS[2]]);
+    let save = world.put(OWNER, "note", b"one");
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    world.pass(92 * 24 * 3600);
+    for twin in TWINS.repeat(3) {
+        let mailboxes = world.peers[twin].relay.as_ref().unwrap().mailboxes();
+        mailboxes.tend(world.time(twin)).unwrap();
+        world.stir(twin);
+        world.run();
+    }
+    assert_eq!(stored(&world), []);
+
+    for phone in [GUARDIANS[3], GUARDIANS[4], SECOND] {
+        sync(&mut world, phone);
+        world.run();
+        assert!(!is_caught_up(&mut world, phone));
+    }
+    world.only(&[GUARDIANS[0], GUARDIANS[3], GUARDIANS[4]]);
+    world.only(&[]);
+    sync(&mut world, SECOND);
+    world.run();
+    assert!(is_caught_up(&mut world, SECOND));
+    assert_eq!(world.get(SECOND, "note", Scope::Latest).unwrap(), [b"one"]);
 }

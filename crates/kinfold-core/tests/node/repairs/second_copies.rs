@@ -13,10 +13,14 @@ fn second_copies(world: &World) -> usize {
 
 /// Damages the `nth` row of `table` alone, and has the owner find that.
 fn hit_one(world: &mut World, table: u8, nth: usize) {
-    let rows = world.peers[OWNER].disk.snapshot();
+    hit_one_of(world, OWNER, table, nth);
+}
+
+fn hit_one_of(world: &mut World, phone: usize, table: u8, nth: usize) {
+    let rows = world.peers[phone].disk.snapshot();
     let found = rows.rows().enumerate().filter(|(_, (key, _))| is_in(key, table)).nth(nth);
-    world.peers[OWNER].disk.rot(found.unwrap().0 as u64).unwrap();
-    world.scrub(OWNER);
+    world.peers[phone].disk.rot(found.unwrap().0 as u64).unwrap();
+    world.scrub(phone);
 }
 
 fn three_pending() -> (World, [Head; 3]) {
@@ -173,6 +177,26 @@ fn keeping_the_orphans_of_a_rename_that_lacks_a_chunk_leaves_the_old_name() {
     assert!(world.settled(SECOND, "old") == [photo], "the photo has no name");
     assert_eq!(kept, ["caption"]);
     assert!(world.status(OWNER).lost_facts > 0);
+}
+
+#[test]
+fn another_device_that_loses_a_chunk_of_a_batch_shows_the_rest_as_orphans() {
+    let (mut world, photo) = (World::new(1), bytes(1, 300_000));
+    world.put(OWNER, "old", &photo);
+    world.run();
+    let chunk = runs(&world, SECOND);
+    let changes =
+        [KeyEdit::Put("new".into(), photo), KeyEdit::Put("caption".into(), b"beach".into())];
+    // The batch travels in one run with its last chunk.
+    world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
+    world.run();
+    world.only(&[]);
+    hit_one_of(&mut world, SECOND, RUNS, chunk);
+    let shown = world.call(SECOND, |node| node.list_stale(None, 9)).unwrap();
+    assert_eq!(
+        (&shown[0].key.name[..], shown[0].versions[0].state),
+        ("caption", SaveState::Orphaned)
+    );
 }
 
 #[test]

@@ -1,8 +1,13 @@
 //! A pass brings a batch whole or not at all (R1).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use kinfold_core::crypto::Rng;
+
 use super::*;
 
 const FILM_BYTES: usize = 300_000;
+const SEEDS: u8 = 9;
 
 /// The successor has a copy of a film. The second device has since renamed it, through all `names`.
 fn with_a_renamed_film(names: &[&str]) -> World {
@@ -154,13 +159,18 @@ fn the_founder_copies_a_note_with_the_photo_of_its_batch() {
     assert_founder_copies_whole(world);
 }
 
-/// The founder copies an album and a photo of one batch, and the guardians fetch only its main lane.
+/// The founder copies all that the second device has saved, and the guardians fetch only its main lane.
+fn found_with_metered_guardians(world: &mut World) {
+    meet(world, &ROSTER, &[]);
+    succeed(world);
+    set_metered(world, true);
+    found(world);
+    wake(world, &[OWNER]);
+}
+
+/// The album and the photo are of one batch.
 fn assert_founder_copies_whole(mut world: World) {
-    meet(&mut world, &ROSTER, &[]);
-    succeed(&mut world);
-    set_metered(&mut world, true);
-    found(&mut world);
-    wake(&mut world, &[OWNER]);
+    found_with_metered_guardians(&mut world);
     let has_album = world.settled(OWNER, "album").contains(&b"has the photo".to_vec());
     let has_photo = !world.settled(OWNER, "photo").is_empty();
     assert_eq!(has_album, has_photo, "half of the batch is acknowledged");
@@ -180,16 +190,188 @@ fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_two_values() {
 }
 
 #[test]
-#[should_panic(expected = "half of the batch is acknowledged")]
-fn known_issue_batches_are_copied_whole_though_they_tie_more_keys_than_one_holds() {
+fn batches_are_copied_whole_though_they_tie_more_keys_than_one_holds() {
     let mut world = World::new(0);
-    for page in 0..2 {
-        let keys = (0..200).map(|it| format!("caption {page} {it}")).chain(["album".into()]);
-        apply(
-            &mut world,
-            &Vec::from_iter(keys.map(|it| KeyEdit::Put(it.as_str().into(), vec![1]))),
-        );
-    }
+    add_captions(&mut world);
     add_photo(&mut world);
     assert_founder_copies_whole(world);
+}
+
+fn put_all(world: &mut World, keys: impl IntoIterator<Item = String>, value: &[u8]) {
+    let puts = keys.into_iter().map(|it| KeyEdit::Put(it.as_str().into(), value.into()));
+    apply(world, &Vec::from_iter(puts));
+}
+
+/// Two batches that share the album, and together have more keys than one holds.
+fn add_captions(world: &mut World) {
+    for page in 0..2 {
+        let captions = (0..200).map(|it| format!("caption {page} {it}"));
+        put_all(world, captions.chain(["album".into()]), b"text");
+    }
+}
+
+#[test]
+fn batches_that_have_travelled_in_one_run_are_not_tied_by_that() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(OWNER, "tag", b"concurrent");
+    put_all(&mut world, ["tag".into(), "label".into()], b"text");
+    put_all(&mut world, ["album".into(), "photo".into()], b"has the photo");
+    world.put(SECOND, "photo", &bytes(2, 100_000));
+    assert_founder_copies_whole(world);
+}
+
+#[test]
+fn the_rest_of_a_batch_follows_what_has_replaced_a_part_of_it_and_nothing_else() {
+    let photo = || KeyEdit::Put("photo".into(), bytes(2, 100_000));
+    let rename = [KeyEdit::Delete("sketch".into()), photo()];
+    for (first, later) in [("photo", &[photo()][..]), ("sketch", &rename)] {
+        let mut world = World::new(0);
+        put_all(&mut world, ["about", "album", first].map(String::from), b"text");
+        add_captions(&mut world);
+        apply(&mut world, later);
+        found_with_metered_guardians(&mut world);
+        assert!(world.settled(OWNER, "about").is_empty(), "it is there without its {first}");
+        assert_eq!(world.settled(OWNER, "caption 0 0"), [b"text"]);
+        set_metered(&mut world, false);
+        wake(&mut world, &[OWNER]);
+        assert_eq!(world.settled(OWNER, "about"), [b"text"]);
+    }
+}
+
+#[test]
+fn a_rename_among_many_batches_has_exactly_one_name_all_along() {
+    for is_saved_again in [false, true] {
+        let mut world = with_a_renamed_film(&[]);
+        let wedding = || KeyEdit::Put("wedding".into(), bytes(1, FILM_BYTES));
+        let album = KeyEdit::Put("album".into(), Vec::new());
+        apply(&mut world, &[KeyEdit::Delete("film".into()), wedding(), album]);
+        add_captions(&mut world);
+        if is_saved_again {
+            world.set_quota(&ROSTER, 4_000_000);
+            world.set_quota(&NEXT, 4_000_000);
+            apply(&mut world, &[wedding()]);
+        }
+        assert_save_leaves_film(world);
+    }
+}
+
+#[test]
+fn batches_wait_for_a_later_one_whose_key_the_successor_has_taken() {
+    let mut world = with_a_renamed_film(&[]);
+    world.put(OWNER, "album", b"her own");
+    add_captions(&mut world);
+    add_photo(&mut world);
+    join_with_metered_guardians(&mut world);
+    assert!(world.settled(OWNER, "caption 0 0").is_empty());
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(world.settled(OWNER, "caption 0 0"), [b"text"]);
+    assert_eq!(world.settled(OWNER, "album").len(), 2);
+}
+
+/// Each key's last step and value, and the keys of each step.
+#[derive(Default)]
+struct Story {
+    last: BTreeMap<String, (u8, Vec<Vec<u8>>)>,
+    steps: Vec<Vec<String>>,
+}
+
+impl Story {
+    /// Saves and deletes a few keys at a time. Some values are large, and some batches have the album.
+    fn tell(world: &mut World, phone: usize, rng: &mut Rng) -> Self {
+        let mut story = Self::default();
+        for step in 0..12 {
+            let keys = (0..=rng.below(3)).map(|_| rng.below(20).to_string());
+            let keys = Vec::from_iter(BTreeSet::from_iter(keys));
+            let keys = [keys, vec!["album".into(); rng.below(2) as usize]].concat();
+            let mut changes = Vec::new();
+            for key in &keys {
+                let value = bytes(step, phone + if rng.below(8) == 0 { 70_000 } else { 9 });
+                let is_put = changes.is_empty() || key == "album" || rng.below(3) > 0;
+                changes.push(match is_put {
+                    true => KeyEdit::Put(key.as_str().into(), value.clone()),
+                    false => KeyEdit::Delete(key.as_str().into()),
+                });
+                story.last.insert(key.clone(), (step, Vec::from_iter(is_put.then_some(value))));
+            }
+            world.call(phone, |node| node.apply(&changes, &[])).unwrap();
+            story.steps.push(keys);
+        }
+        story
+    }
+
+    /// Returns how many keys are not as the story has left them.
+    fn assert_whole(&self, world: &mut World, has_had_all_keys: bool) -> usize {
+        let mut lacking = BTreeSet::from_iter(self.last.keys());
+        lacking.retain(|key| world.settled(OWNER, key) != self.last[*key].1);
+        for (key, (step, value)) in self.last.iter().filter(|it| !lacking.contains(it.0)) {
+            let keys = &self.steps[usize::from(*step)];
+            let shows = has_had_all_keys || !value.is_empty();
+            let lacked = keys.iter().find(|it| shows && lacking.contains(it));
+            assert_eq!(lacked, None, "{key} of step {step} is there without it");
+        }
+        lacking.len()
+    }
+}
+
+#[test]
+fn no_story_of_one_device_shows_a_part_of_a_batch() {
+    let mut unfinished = 0;
+    for (seed, is_joiner) in itertools::iproduct!(0..SEEDS, [false, true]) {
+        eprintln!("seed {seed}, joiner: {is_joiner}");
+        let mut world = World::new(0);
+        world.only(&[]);
+        if is_joiner {
+            (0..20).for_each(|key| _ = world.put(OWNER, &key.to_string(), b"old"));
+            meet(&mut world, &ROSTER, &[]);
+        }
+        add_captions(&mut world);
+        let story = Story::tell(&mut world, SECOND, &mut Rng::new([seed; 32]));
+        if is_joiner {
+            succeed(&mut world);
+            join_with_metered_guardians(&mut world);
+        } else {
+            found_with_metered_guardians(&mut world);
+        }
+        unfinished += usize::from(story.assert_whole(&mut world, is_joiner) > 0);
+        set_metered(&mut world, false);
+        wake(&mut world, &[SECOND, OWNER]);
+        assert_eq!(story.assert_whole(&mut world, is_joiner), 0);
+    }
+    assert!(unfinished > SEEDS.into());
+}
+
+#[test]
+fn concurrent_batches_of_two_devices_lose_no_value_and_bring_none_back() {
+    for (seed, order) in itertools::iproduct!(0..3, ["founder", "joiner", "successor"]) {
+        eprintln!("seed {seed}, {order}");
+        let (mut world, rng) = (World::new(0), &mut Rng::new([seed; 32]));
+        (0..20).for_each(|key| _ = world.put(OWNER, &key.to_string(), b"old"));
+        meet(&mut world, &ROSTER, &[]);
+        let second = Story::tell(&mut world, SECOND, rng);
+        if order == "successor" {
+            succeed(&mut world);
+        }
+        let first = Story::tell(&mut world, OWNER, rng);
+        match order {
+            "founder" => found_with_metered_guardians(&mut world),
+            "joiner" => {
+                succeed(&mut world);
+                join_with_metered_guardians(&mut world);
+            }
+            _ => join_with_metered_guardians(&mut world),
+        }
+        set_metered(&mut world, false);
+        wake(&mut world, &[OWNER, SECOND, OWNER, SECOND, OWNER]);
+        for key in first.last.keys().chain(second.last.keys()) {
+            let last = [&first, &second].into_iter().filter_map(|it| it.last.get(key));
+            let (mut wanted, mut shown) =
+                (Vec::from_iter(last.flat_map(|it| it.1.clone())), world.settled(OWNER, key));
+            [&mut wanted, &mut shown].into_iter().for_each(|it| it.sort());
+            assert!(shown == wanted, "{key} has {} values, not {}", shown.len(), wanted.len());
+        }
+        assert_eq!(orphans(&mut world, OWNER), []);
+        [OWNER, SECOND].into_iter().for_each(|it| abandon(&mut world, it).unwrap());
+    }
 }

@@ -255,6 +255,64 @@ fn one_phones_pending_write_hides_no_other_phones() {
 }
 
 #[test]
+fn a_removed_phones_orphan_hides_no_pending_value_of_its_own() {
+    let mut world = World::with_an_earlier_device(0);
+    let phone = world.enlist(OWNER, Role::Device, &[THIRD])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.put(OWNER, "pin", b"old");
+    meet(&mut world, &ROSTER, &[THIRD]);
+    let edit = world.put(SECOND, "pin", b"edited");
+    world.put(SECOND, "note", b"his");
+    meet(&mut world, &[THIRD], &[SECOND]);
+    // Beside an earlier release this descends from the edit, which so is no orphan.
+    world.put(THIRD, "note", b"hers");
+    delete(&mut world, SECOND, "pin");
+    meet(&mut world, &[THIRD], &[SECOND]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    meet(&mut world, &[OWNER], &[THIRD]);
+    let pins = world.call(OWNER, |node| node.get(&"pin".into(), Scope::Latest)).unwrap();
+    assert_eq!((pins[0].save, pins[0].state), (edit, SaveState::Pending));
+    assert_eq!(listed(&mut world), [("pin".into(), None)]);
+    found_alone(&mut world);
+    assert_eq!(shown(&mut world), ["old", ""]);
+    let orphans = world.call(OWNER, |node| node.orphans_of(&"pin".into())).unwrap();
+    assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.bytes)), [None, Some(6)]);
+}
+
+/// The second device's pending note has replaced its acknowledged film. The founder has deleted that note before the
+/// film came, and then succeeded.
+fn with_a_film_behind_a_deleted_note() -> World {
+    let (mut world, film) = (with_values(&[]), bytes(1, 200_000));
+    world.put(SECOND, "pin", &film);
+    meet(&mut world, &GUARDIANS, &[SECOND]);
+    world.put(SECOND, "pin", b"note");
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    delete(&mut world, OWNER, "pin");
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    assert!(world.get(OWNER, "pin", Scope::Latest).unwrap().is_empty());
+    found_alone(&mut world);
+    assert!(world.settled(OWNER, "pin") == [film]);
+    world
+}
+
+#[test]
+fn a_film_behind_a_deleted_note_ends_once_that_notes_phone_has_joined() {
+    let mut world = with_a_film_behind_a_deleted_note();
+    add(&mut world, SECOND);
+    assert_eq!((shown(&mut world), listed(&mut world)), Default::default());
+}
+
+#[test]
+#[should_panic(expected = "no orphan tells of it")]
+fn known_issue_an_orphan_tells_that_a_deleted_note_had_replaced_a_film() {
+    let mut world = with_a_film_behind_a_deleted_note();
+    assert!(!listed(&mut world).is_empty(), "the film is back, and no orphan tells of it");
+}
+
+#[test]
 fn a_joiner_makes_an_orphan_of_a_third_phones_edit_whatever_commits_it_has_missed() {
     for has_missed_commit in [false, true] {
         let mut world = with_values(&[("pin", b"old")]);

@@ -285,17 +285,13 @@ fn refilled_bytes(world: &mut World) -> usize {
 
 #[test]
 fn an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works() {
-    for (hides_names, is_short) in [(false, false), (false, true), (true, false), (true, true)] {
+    for hides_names in [false, true] {
         let (mut world, bucket) = with_photos(2);
         make_first_unreadable(&bucket);
-        if is_short {
-            let state = &mut *bucket.state();
-            std::mem::swap(&mut state.short, &mut state.unreadable);
-        }
         bucket.state().hides_names = hides_names;
         assert_eq!(sync(&mut world, 2), MISSING);
         rest(&mut world);
-        world.run_for(if is_short { 0 } else { 20 * MINUTE_MS });
+        world.run_for(20 * MINUTE_MS);
         assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&refilled_bytes(&mut world)));
         assert_fetches_photos(&mut world, 2);
     }
@@ -523,6 +519,22 @@ fn service_with_bucket() -> (World, MemoryBucket) {
     (world, bucket)
 }
 
+/// Only there does an upload write its own object.
+#[test]
+fn an_upload_to_a_cell_names_no_object_that_was_collected_meanwhile() {
+    let (mut world, bucket) = service_with_bucket();
+    let relay = world.peers[RELAY].relay.as_ref().unwrap().mailboxes().clone();
+    let (id, later, shared) = (world.journal, world.time(RELAY).after_sleep(60), bucket.clone());
+    bucket.state().after_write = Some(Box::new(move || {
+        relay.run_haul_for(id, &|| later).unwrap();
+        assert!(!shared.state().warrants.is_empty(), "the object has lost its note");
+        shared.delete(id, &shared.list(id).unwrap()).unwrap();
+    }));
+    upload(&mut world, 0);
+    assert!(!bucket.state().deleted.is_empty());
+    assert_fetches_photos(&mut world, 1);
+}
+
 #[test]
 fn an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one() {
     for (bytes_per_s, skips) in [(50_000_000, true), (400_000, true), (100_000, false)] {
@@ -707,6 +719,27 @@ fn the_notes_of_two_devices_leave_after_a_week_and_come_back_in_few_reads() {
     assert!(world.counters(RELAY).held_bytes < held_bytes / 4);
     assert_eq!(sync(&mut world, 5), []);
     assert!(world.fact_ids(5).len() == 200 && bucket.state().reads <= 6);
+}
+
+#[test]
+fn a_lone_reader_is_not_told_busy_for_what_was_read_ahead_for_it() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    world.only(&[OWNER, SECOND]);
+    // Two logs take turns, so each one's read is kept while the other's is asked for.
+    for number in 0..200 {
+        world.put(usize::from(number / 10 % 2), &format!("note-{number}"), &bytes(number, 400));
+        world.run_for(10);
+    }
+    world.wake(&[2, 3, 4, OWNER, SECOND]);
+    for _ in 0..3 {
+        pass_days(&mut world, 8, &[]);
+        rest(&mut world);
+    }
+    assert_eq!(bucket.state().objects.len(), 2);
+    world.peers[RELAY].config.limits.window_bytes = 256 << 10;
+    world.restart(RELAY);
+    assert_eq!(sync(&mut world, 5), []);
+    assert_eq!((world.fact_ids(5).len(), world.counters(RELAY).busy_sent), (200, 0));
 }
 
 #[test]

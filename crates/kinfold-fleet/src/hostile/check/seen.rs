@@ -54,6 +54,9 @@ struct Write {
     act: Act,
     /// The versions that it certainly replaces.
     ends: BTreeSet<FactId>,
+    /// Those of them that its device lacked, and that it reaches only through another phone's unsettled write.
+    /// That may be a thief's, so this one replaces them only if they are orphans.
+    unseen: BTreeSet<FactId>,
     /// The earlier writes whose values it may take away.
     may_end: BTreeSet<usize>,
     /// Whether a fault, or its own user, may have taken it from its phone.
@@ -88,6 +91,8 @@ impl Seen {
         let (mut ends, mut may_end) = (BTreeSet::new(), BTreeSet::new());
         let mut shown = before.map(|screen| screen.of(&act.key).to_vec()).unwrap_or_default();
         ends.extend(shown.iter().map(|(version, _)| version.save.fact));
+        let mut vouched = ends.clone();
+        let state = |fact: &FactId| before.and_then(|screen| screen.states.get(fact));
         if act.reach == Reach::Orphans {
             shown.retain(|(version, bytes)| {
                 version.state == SaveState::Orphaned || act.value.as_deref() == Some(bytes)
@@ -97,10 +102,15 @@ impl Seen {
         let is_plain = matches!(act.reach, Reach::Blind | Reach::Plain);
         for (index, earlier) in self.of(&act.key).rev() {
             let Act { phone, save, ref value, has_returned, .. } = earlier.act;
-            let is_held = before.is_some_and(|screen| screen.states.contains_key(&save.fact));
+            let is_held = state(&save.fact).is_some();
             // A lost save replaces nothing, unless it turns up.
             if ends.contains(&save.fact) && (is_held || !self.lost.contains(&save.fact)) {
                 ends.extend(&earlier.ends);
+                let is_trusted = match state(&save.fact) {
+                    Some(state) => *state == SaveState::Acknowledged || phone == act.phone,
+                    None => vouched.contains(&save.fact),
+                };
+                vouched.extend(earlier.ends.difference(&earlier.unseen).filter(|_| is_trusted));
             }
             let is_own = is_plain && phone == act.phone;
             let is_shown = shown.iter().any(|(_, bytes)| value.as_deref() == Some(bytes));
@@ -112,12 +122,14 @@ impl Seen {
             }
             if is_own && has_returned && who.remembers && save.log.seat == act.save.log.seat {
                 ends.insert(save.fact);
+                vouched.insert(save.fact);
             }
         }
         if act.has_returned && !who.is_frail {
             self.known.entry(act.phone).or_default().insert(act.save.fact);
         }
-        self.writes.push(Write { is_exposed: !act.has_returned, act, ends, may_end });
+        let unseen = ends.difference(&vouched).copied().filter(|it| state(it).is_none()).collect();
+        self.writes.push(Write { is_exposed: !act.has_returned, act, ends, unseen, may_end });
     }
 
     /// Checks all that a device shows.
@@ -157,7 +169,7 @@ impl Seen {
     }
 
     fn check(&self, index: usize, screen: &Screen, who: &Viewer) -> Result<()> {
-        let Write { act, ends, is_exposed, .. } = &self.writes[index];
+        let write @ Write { act, is_exposed, .. } = &self.writes[index];
         let status = &screen.status;
         let Some(state) = screen.states.get(&act.save.fact) else {
             let may_be_lost = act.phone == who.phone && (*is_exposed || who.is_frail);
@@ -178,11 +190,11 @@ impl Seen {
             return Ok(());
         }
         ensure!(self.is_accounted_for(index, screen, who), "no user replaced this, and it is gone");
-        let mut ends = ends.clone();
-        for (_, Write { act: Act { save, .. }, ends: its, .. }) in self.of(&act.key).rev() {
+        let mut ends = BTreeSet::from_iter(write.replaced_on(screen));
+        for (_, earlier @ Write { act: Act { save, .. }, .. }) in self.of(&act.key).rev() {
             let counts = screen.states.get(&save.fact).is_some_and(|it| *it != SaveState::Orphaned);
             if counts && ends.contains(&save.fact) {
-                ends.extend(its);
+                ends.extend(earlier.replaced_on(screen));
             }
         }
         for (version, _) in screen.of(&act.key).iter().filter(|it| ends.contains(&it.0.save.fact)) {
@@ -203,7 +215,10 @@ impl Seen {
             let may_repeat = other != index && (who.may_repeat)(&write.act);
             // A write that is made again also ends the orphans that its phone holds by then.
             let counts = is_live(&write.act) || may_repeat || (is_held && !is_live(act));
-            (counts && write.may_end.contains(&index)) || (may_repeat && !is_live(act))
+            // No screen was read before a blind write, so its device may have held anything.
+            let has_looked = write.act.reach != Reach::Blind && !may_repeat;
+            let spares = has_looked && is_live(act) && write.unseen.contains(&act.save.fact);
+            (counts && !spares && write.may_end.contains(&index)) || (may_repeat && !is_live(act))
         };
         screen.of(&act.key).iter().any(|(_, bytes)| **bytes == **value)
             || self.of(&act.key).any(ends_it)
@@ -211,6 +226,14 @@ impl Seen {
 
     fn of<'a>(&'a self, key: &'a str) -> impl DoubleEndedIterator<Item = (usize, &'a Write)> {
         self.writes.iter().enumerate().filter(move |(_, write)| write.act.key == key)
+    }
+}
+
+impl Write {
+    /// The versions that it certainly replaces on the device with this `screen`.
+    fn replaced_on(&self, screen: &Screen) -> impl Iterator<Item = FactId> {
+        let is_orphan = |fact| screen.states.get(fact) == Some(&SaveState::Orphaned);
+        self.ends.iter().filter(move |it| !self.unseen.contains(it) || is_orphan(*it)).copied()
     }
 }
 
@@ -228,4 +251,113 @@ fn orphans_agree(screen: &Screen) -> Result<()> {
         ensure!(is_in_order, "{key:?} prefers an orphan to a value");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use kinfold_core::SaveState::{Acknowledged, Orphaned, Pending};
+    use kinfold_core::{JournalId, Lane, LogId, PeerKey, Role, Status};
+
+    use super::*;
+
+    const FILM: u8 = 0;
+    const BETWEEN: u8 = 1;
+    const EDIT: u8 = 2;
+
+    /// Each phone makes one save, whose value is that phone's number.
+    fn save(phone: u8) -> Head {
+        let log = LogId { seat: phone.into(), stream: 0, lane: Lane::Main };
+        Head { log, seq: 1, fact: FactId([phone; 32]) }
+    }
+
+    fn viewer(phone: u8) -> Viewer<'static> {
+        Viewer { phone: phone.into(), is_frail: false, remembers: true, may_repeat: &|_| false }
+    }
+
+    fn version(phone: u8, state: SaveState) -> Version {
+        Version {
+            save: save(phone),
+            bytes: 1,
+            state,
+            device: PeerKey([phone; 32]),
+            device_name: String::new(),
+            saved_s: None,
+            may_be_outdated: false,
+        }
+    }
+
+    fn active() -> Status {
+        Status {
+            journal: JournalId::default(),
+            identity: None,
+            owner: String::new(),
+            role: Role::Device,
+            phase: Phase::Active,
+            epoch: None,
+            threshold: 3,
+            wait_s: 0,
+            facts: 0,
+            pending_facts: 0,
+            lost_facts: 0,
+            lost_tips: Vec::new(),
+            orphaned_saves: 0,
+            unreadable_facts: 0,
+            keys_wait: false,
+            parked_saves_wait: false,
+            bytes: 0,
+            members: Vec::new(),
+            large_values_wait: false,
+            space_low: false,
+            release_code: None,
+            cancel_may_be_late: false,
+            awaits_upgrade: false,
+            deleting_s: None,
+        }
+    }
+
+    fn screen(held: &[(u8, SaveState)], shown: &[u8]) -> Screen {
+        let versions = held.iter().filter(|(phone, _)| shown.contains(phone));
+        let versions = versions.map(|&(phone, state)| (version(phone, state), vec![phone]));
+        Screen {
+            status: active(),
+            values: [("note".into(), versions.collect())].into(),
+            orphans: Vec::new(),
+            states: held.iter().map(|&(phone, state)| (save(phone).fact, state)).collect(),
+            lost: BTreeSet::new(),
+        }
+    }
+
+    /// What the model lets a device show in the end, if the editor `held` these saves and the one `between` ends so.
+    fn allowed(held: &[(u8, SaveState)], between: SaveState) -> Vec<&'static [u8]> {
+        let mut seen = Seen::default();
+        let before =
+            [screen(&[], &[]), screen(&[(FILM, Pending)], &[FILM]), screen(held, &[BETWEEN])];
+        for (phone, before) in (0..).zip(&before) {
+            let act = Act {
+                phone: viewer(phone).phone,
+                key: "note".into(),
+                value: Some([phone].into()),
+                reach: Reach::Plain,
+                save: save(phone),
+                has_returned: true,
+            };
+            seen.wrote(act, Some(before), &viewer(phone));
+        }
+        let all = [(FILM, Acknowledged), (BETWEEN, between), (EDIT, Acknowledged)];
+        let mut ends: Vec<&[u8]> = vec![&[FILM], &[EDIT], &[FILM, EDIT], &[BETWEEN, EDIT]];
+        ends.retain(|shown| {
+            let screen = screen(&all, shown);
+            (0..before.len()).all(|write| seen.check(write, &screen, &viewer(EDIT)).is_ok())
+        });
+        ends
+    }
+
+    #[test]
+    fn a_value_stays_only_if_the_editor_lacked_it_and_an_orphan_had_replaced_it() {
+        assert_eq!(allowed(&[(BETWEEN, Pending)], Orphaned), [[FILM, EDIT]]);
+        assert_eq!(allowed(&[(BETWEEN, Orphaned)], Orphaned), [[FILM, EDIT]]);
+        assert_eq!(allowed(&[(BETWEEN, Pending)], Acknowledged), [[EDIT]]);
+        assert_eq!(allowed(&[(BETWEEN, Acknowledged)], Acknowledged), [[EDIT]]);
+        assert_eq!(allowed(&[(FILM, Pending), (BETWEEN, Pending)], Orphaned), [[EDIT]]);
+    }
 }

@@ -12,6 +12,8 @@ struct Server {
     objects: std::collections::BTreeMap<String, String>,
     /// Requests whose first line has this text get this status and code.
     fault: Option<(&'static str, u16, &'static str)>,
+    /// Where a redirect points.
+    location: String,
     paging: Paging,
     /// Whether it has a deleted object's version.
     keeps_versions: bool,
@@ -75,6 +77,9 @@ impl Server {
             sent = bytes.min(offset - part.start);
             extra =
                 format!("content-range: bytes {}-{}/{}\r\n", part.start, part.end - 1, part.end);
+        }
+        if status == 307 {
+            extra = format!("location: {}\r\n", self.location);
         }
         let kind = if body == GATEWAYS_PAGE { "text/html" } else { "binary/octet-stream" };
         let answer = format!(
@@ -214,7 +219,7 @@ fn a_read_that_breaks_off_goes_on_until_it_gets_no_further() {
     let (server, bucket) = Server::start();
     let name = put(&bucket.client, ORIGINAL).unwrap();
     server.lock().objects.insert(bucket.client.object_path(ID, name).into(), "bodies".into());
-    for (offset, outcome) in [(6, Ok(b"bodies".into())), (2, Err(Miss::Short))] {
+    for (offset, outcome) in [(6, Ok(b"bodies".into())), (2, Err(Miss::OutOfReach))] {
         server.lock().breaks = Some((1, offset));
         assert_eq!(read(&bucket.client, name, 0..9), outcome);
     }
@@ -263,6 +268,25 @@ fn a_gateways_page_is_not_taken_for_an_objects_bytes() {
 }
 
 #[test]
+fn only_the_buckets_own_404_shows_a_loss() {
+    let ((server, bucket), (other, elsewhere)) = (Server::start(), Server::start());
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    server.lock().location =
+        format!("{}/gone", elsewhere.client.shared.options.url.as_ref().unwrap());
+    other.lock().fault = Some(("", 404, "NoSuchKey"));
+    for (status, code, miss) in [
+        (404, "NoSuchKey", Miss::Lost),
+        (307, "TemporaryRedirect", Miss::OutOfReach),
+        (404, "NoSuchBucket", Miss::OutOfReach),
+        (404, "", Miss::OutOfReach),
+    ] {
+        server.lock().fault = Some(("/objects/", status, code));
+        assert_eq!(read(&bucket.client, name, 0..1), Err(miss), "{status} {code}");
+    }
+    assert_eq!(bucket.client.probe(ID), Ok(()), "no second copy would ever be asked for");
+}
+
+#[test]
 fn a_put_that_runs_out_of_time_doubles_that_of_the_next() {
     let (server, bucket) = Server::start();
     let (client, wait, _hung) = (&bucket.client, Duration::from_millis(1), server.lock());
@@ -286,7 +310,7 @@ fn an_object_that_is_slow_to_begin_is_not_blamed_and_is_then_waited_for() {
     let (server, bucket) = Server::start();
     let name = put(&bucket.client, ORIGINAL).unwrap();
     server.lock().delay = ANSWER_WAIT + Duration::from_millis(500);
-    assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::Late));
+    assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::OutOfReach));
     assert_eq!(read(&bucket.client, name, 0..1), Ok(vec![1]));
 }
 

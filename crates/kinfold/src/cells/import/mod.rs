@@ -8,16 +8,17 @@ use std::path::{Path, PathBuf};
 
 use kinfold_core::backup::{Entry, Source};
 use kinfold_core::layout::Goal;
-use kinfold_core::{Contact, JournalId, PeerKey};
+use kinfold_core::{Contact, Hash, JournalId, PeerKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use self::reading::{Found, Reading};
-use self::source::OldSource;
+use self::source::{OldSource, keys_of_service};
 use super::clerks::Clerks;
 use super::{Description, Giver, Operator};
 use crate::bucket::OpenBucket;
 use crate::files::cannot;
+use crate::store::claim_sql;
 use crate::{Error, RelayOptions, Result};
 
 /// So many pages, of about 64 KiB each, wait between the readers and the cells.
@@ -28,7 +29,7 @@ const PAGES_MAX: usize = 128;
 pub struct Import {
     /// A backup of a service on PostgreSQL, or a stopped relay's settings or folder.
     pub from: PathBuf,
-    /// For a backup: what each old cell has said of its partitions' generations, after the backup.
+    /// For a backup: what each old cell has printed for [`Operator::claim_sql`].
     pub generations: Vec<PathBuf>,
     /// All relays of the list that phones have used. If it is empty, those that the relay's settings name.
     pub relays: Vec<Contact>,
@@ -48,8 +49,20 @@ pub enum LeftBehind {
     Damaged,
     /// One of its objects is in neither the old relay's bucket nor the service's.
     LostObject,
-    /// No file gives its partition's generation.
-    UnknownGeneration,
+}
+
+/// Why a final import cannot tell that it has the old relays' last word. All its mailboxes then come in out of date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unproven {
+    /// The folder is a copy, or cannot be told from one.
+    Copy,
+    /// The old cells have given only their generations.
+    NoClaim,
+    /// The backup does not have all that the old cells have.
+    Stale,
+    /// Another service has claimed the old relays, or they have been freed or put back. Every partition gets a new generation.
+    BrokenClaim,
 }
 
 /// What an import tells the operator while it runs.
@@ -68,8 +81,10 @@ pub struct Imported {
     pub key: PeerKey,
     /// All that it had.
     pub mailboxes: u64,
-    /// Those that had a gap, and so need a quorum of their guardians.
+    /// Those for which a final import cannot vouch. They need a quorum of their guardians.
     pub out_of_date: u64,
+    /// Why that holds for all.
+    pub unproven: Option<Unproven>,
     /// Those that have not come across whole.
     pub left_behind: u64,
     /// Only a final import brings bans, admissions and push records.
@@ -85,8 +100,8 @@ pub struct Imported {
 }
 
 impl Import {
-    /// `config` is the service's description, or the settings of one of its relays. The old files are only read.
-    /// If this is cut short, call it again. It blocks, so do not call it from a task.
+    /// `config` is the service's description, or the settings of one of its relays. A final import claims a relay's own
+    /// folder, so that the relay no longer starts. If this is cut short, call it again. It blocks, so do not call it from a task.
     pub fn run(&self, config: &Path, mut tell: impl FnMut(ImportNews)) -> Result<Imported> {
         let mut operator = Operator::of_cells(config)?;
         operator.layout_key()?;
@@ -103,7 +118,15 @@ impl Import {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(cannot("start a runtime"))?;
         let mut progress = |what: &str| tell(ImportNews::Progress(what));
-        runtime.block_on(operator.await_imports((&source.relays, source.bytes), &mut progress))?;
+        let awaiting = operator.await_imports((key, &source.relays), source.bytes, &mut progress);
+        let claim = runtime.block_on(awaiting)?;
+        let unproven = if is_final { source.claim(claim, self.refill)? } else { None };
+        if unproven == Some(Unproven::BrokenClaim) {
+            // Any journal may have had saves elsewhere since, and an earlier run may have vouched for it.
+            operator.layout =
+                runtime.block_on(operator.carry_out(Goal::Renew(0), &mut progress))?;
+        }
+        let is_last_word = is_final && unproven.is_none();
         let is_final = is_final && operator.layout.awaited().any(|it| it == key);
         let reading = Reading {
             source,
@@ -112,9 +135,10 @@ impl Import {
             runtime: &runtime,
             bucket: bucket.as_ref().map(|it| &it.client),
             is_final,
+            is_last_word,
             refill: self.refill,
         };
-        let mut imported = Imported { key, ..Imported::default() };
+        let mut imported = Imported { key, unproven, ..Imported::default() };
         let (found, finds) = mpsc::channel(PAGES_MAX);
         std::thread::scope(|scope| {
             reading.start(scope, found);
@@ -123,10 +147,9 @@ impl Import {
                 imported.give_all((giver, finds), || reading.percent(), &mut tell).await
             })
         })?;
-        let is_backup = reading.source.is_backup();
         drop(reading);
         if is_final {
-            self.require_all(&imported, is_backup)?;
+            self.require_all(&imported)?;
             let progress = |what: &str| tell(ImportNews::Progress(what));
             runtime.block_on(operator.stop_awaiting(key, progress))?;
         }
@@ -134,21 +157,14 @@ impl Import {
     }
 
     /// No later import vouches for a mailbox, so the wait must not end by mistake.
-    fn require_all(&self, imported: &Imported, is_backup: bool) -> Result<()> {
-        let Imported { mailboxes, out_of_date, left_behind, .. } = *imported;
-        let why = if left_behind > 0 {
-            format!(
-                "{left_behind} of the {mailboxes} mailboxes have not come across whole. Mend that, or import the other old relays first"
-            )
-        } else if is_backup && mailboxes > 0 && out_of_date == mailboxes {
-            "every mailbox is out of date. Check that the generations are those of this service"
-                .into()
-        } else {
+    fn require_all(&self, &Imported { mailboxes, left_behind, .. }: &Imported) -> Result<()> {
+        if left_behind == 0 || self.refill {
             return Ok(());
-        };
-        let advice =
-            "Then run this again. With `--refill` it ends anyway, and members fill those mailboxes";
-        if self.refill { Ok(()) } else { Err(Error::Refused(format!("{why}. {advice}"))) }
+        }
+        Err(Error::Refused(format!(
+            "{left_behind} of the {mailboxes} mailboxes have not come across whole. Mend that, or import the other old \
+             relays first. Then run this again. With `--refill` it ends anyway, and members fill those mailboxes"
+        )))
     }
 }
 
@@ -216,12 +232,25 @@ impl Operator {
         Ok(())
     }
 
-    /// It takes no lock if the layout names them all, so it needs no site that is down.
+    /// The statements that claim each cell of the service on PostgreSQL for this one, which awaits its import from now on.
+    /// `relays` are as in [`Import`].
+    pub async fn claim_sql(
+        &mut self,
+        relays: &[Contact],
+        progress: impl FnMut(&str),
+    ) -> Result<String> {
+        let key = self.layout.service();
+        self.await_imports((key, &keys_of_service(key, relays)?), 0, progress).await.map(claim_sql)
+    }
+
+    /// Returns the claim on `key`, which is among `keys`. It takes no lock if the layout names them all, so it needs no
+    /// site that is down.
     async fn await_imports(
         &mut self,
-        (keys, bytes): (&BTreeSet<PeerKey>, u64),
+        (key, keys): (PeerKey, &BTreeSet<PeerKey>),
+        bytes: u64,
         progress: impl FnMut(&str),
-    ) -> Result<()> {
+    ) -> Result<Hash> {
         let reports = self.status().await;
         self.follow(&reports);
         // The cells may have much of it already, so this refuses only what would not fit if they were empty.
@@ -239,6 +268,6 @@ impl Operator {
         if keys.iter().any(|key| !self.layout.imports(*key)) {
             self.layout = self.carry_out(Goal::Await(keys.clone()), progress).await?;
         }
-        Ok(())
+        self.layout.claim_on(key).ok_or_else(|| Error::Invalid(format!("{key} is no old relay")))
     }
 }

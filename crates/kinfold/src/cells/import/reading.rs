@@ -31,6 +31,8 @@ pub(super) struct Reading<'a> {
     pub bucket: Option<&'a Client>,
     /// Whether the source has stopped for good, and the service awaits it.
     pub is_final: bool,
+    /// Whether it is known to hold all that it held then, for this service alone.
+    pub is_last_word: bool,
     pub refill: bool,
 }
 
@@ -64,11 +66,11 @@ impl Reading<'_> {
             let mut by_cell = BTreeMap::<_, Vec<_>>::new();
             for job in jobs {
                 let found = match job? {
-                    Job::Mailbox { of, id, has_generation } => match self.open(&of, id)? {
+                    Job::Mailbox { of, id } => match self.open(&of, id)? {
                         Err(why) => Found::Mailbox(id, Err(why)),
                         Ok(mailbox) => {
                             let cell = self.clerks.layout().cell_of(&id.0);
-                            by_cell.entry(cell).or_default().push((mailbox, has_generation));
+                            by_cell.entry(cell).or_default().push(mailbox);
                             continue;
                         }
                     },
@@ -89,23 +91,17 @@ impl Reading<'_> {
 
     fn open(&self, mailboxes: &Mailboxes, id: JournalId) -> Result<Result<OldMailbox, LeftBehind>> {
         let (key, layout, is_final) = (self.source.key, &self.operator.layout, self.is_final);
-        let store = OldStore { mailboxes, key, layout, is_final };
+        let store = OldStore { mailboxes, key, layout, is_final, is_last_word: self.is_last_word };
         unless_damaged(store.open(id, Clock::new(0).now()).map(Ok))
     }
 
-    /// With each mailbox comes whether its generation is known.
-    fn read_all(&self, cell: Cell, all: Vec<(OldMailbox, bool)>, out: &Out) -> Result<()> {
-        let tips = Vec::from_iter(all.iter().map(|(mailbox, _)| mailbox.tips()));
+    fn read_all(&self, cell: Cell, all: Vec<OldMailbox>, out: &Out) -> Result<()> {
+        let tips = Vec::from_iter(all.iter().map(OldMailbox::tips));
         let mut held = self.held_of(cell, tips.clone())?.into_iter();
-        for ((mailbox, has_generation), (id, _)) in all.into_iter().zip(tips) {
-            let outcome = match unless_damaged(self.read(
-                (id, mailbox),
-                held.next().unwrap_or_default(),
-                out,
-            ))? {
-                Ok(_) if !has_generation && self.is_final => Err(LeftBehind::UnknownGeneration),
-                outcome => outcome.map(|has_gap| has_gap && has_generation),
-            };
+        for (mailbox, (id, _)) in all.into_iter().zip(tips) {
+            let held = held.next().unwrap_or_default();
+            let outcome = unless_damaged(self.read((id, mailbox), held, out))?;
+            let outcome = outcome.map(|has_gap| has_gap && self.source.is_final);
             send(out, Found::Mailbox(id, outcome))?;
         }
         Ok(())

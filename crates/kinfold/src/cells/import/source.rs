@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use itertools::{Either, Itertools};
-use kinfold_core::limits::{BACKUP_PUSH_RECORDS_MAX, Limits};
-use kinfold_core::{Contact, Depot, JournalId, Mailboxes, PeerKey};
+use kinfold_core::limits::{BACKUP_PUSH_RECORDS_MAX, Limits, PARTITIONS};
+use kinfold_core::{Contact, Depot, Hash, JournalId, Mailboxes, PeerKey};
 use parking_lot::Mutex;
 
-use super::Import;
+use super::{Import, Unproven};
 use crate::bucket::OpenBucket;
 use crate::store::{Generations, OldBackup, OldPartition, StoppedFolder};
 use crate::{Error, RelayList, RelayOptions, Result};
@@ -29,14 +29,20 @@ pub(super) struct OldSource {
     pub jobs: Mutex<Jobs>,
     /// How far the jobs have come.
     pub percent: Arc<AtomicU64>,
+    kind: Kind,
+}
+
+enum Kind {
     /// Its relay cannot start while this lasts.
-    folder: Option<StoppedFolder>,
+    Folder(StoppedFolder),
+    /// With the sum of each partition's tags in the file.
+    Backup(Arc<Generations>, Vec<i128>),
 }
 
 type Jobs = Box<dyn Iterator<Item = Result<Job>> + Send>;
 
 pub(super) enum Job {
-    Mailbox { of: Arc<Mailboxes>, id: JournalId, has_generation: bool },
+    Mailbox { of: Arc<Mailboxes>, id: JournalId },
     Ban(JournalId),
     Admission(JournalId),
     PushRecord(PeerKey, Vec<u8>),
@@ -49,33 +55,49 @@ impl OldSource {
         if !OldBackup::is_in(from) && import.generations.is_empty() {
             return Self::of_relay(import);
         }
-        let bytes = check_backup(from, service, progress).map_err(|error| about(from, error))?;
+        let (bytes, tags) =
+            check_backup(from, service, progress).map_err(|error| about(from, error))?;
         let is_final = import.is_final_copy == Some(true);
         if is_final && import.generations.is_empty() && !import.refill {
             let why =
                 "a final backup needs `--generations`, or else every journal would be out of date";
             return Err(Error::Invalid(why.into()));
         }
-        let (generations, percent) = (Generations::load(&import.generations)?, Arc::default());
-        let jobs = jobs_of_backup(from, generations, Arc::clone(&percent))?.into();
-        let relays = match &import.relays[..] {
-            [] => [service].into(),
-            relays => keys_with(service, relays)?,
-        };
-        Ok(Self {
-            key: service,
-            relays,
-            is_final,
-            bytes,
-            bucket: None,
-            jobs,
-            percent,
-            folder: None,
-        })
+        let (generations, percent) =
+            (Arc::new(Generations::load(&import.generations)?), Arc::default());
+        let jobs = jobs_of_backup(from, generations.clone(), Arc::clone(&percent))?.into();
+        let (relays, kind) =
+            (keys_of_service(service, &import.relays)?, Kind::Backup(generations, tags));
+        Ok(Self { key: service, relays, is_final, bytes, bucket: None, jobs, percent, kind })
     }
 
-    pub fn is_backup(&self) -> bool {
-        self.folder.is_none()
+    /// Makes or checks the service's `claim`, and says why this is not known to be the old relays' last word.
+    /// A backup that can still be made so is refused, unless members are to `refill` all.
+    pub fn claim(&self, claim: Hash, refill: bool) -> Result<Option<Unproven>> {
+        let (generations, tags) = match &self.kind {
+            Kind::Backup(generations, tags) => (generations, tags),
+            Kind::Folder(folder) => {
+                let unless_held = |holds: bool| (!holds).then_some(Unproven::BrokenClaim);
+                return Ok(folder.claim(claim)?.map_or(Some(Unproven::Copy), unless_held));
+            }
+        };
+        let said = Vec::from_iter((0..PARTITIONS).map(|number| generations.tags_of(number)));
+        let missing = said.iter().filter(|it| it.is_none()).count();
+        let changed = said.iter().zip(tags).filter(|(said, tags)| **said != Some(**tags)).count();
+        let why = match generations.have_claim(claim) {
+            None => return Ok(Some(Unproven::NoClaim)),
+            Some(false) => return Ok(Some(Unproven::BrokenClaim)),
+            Some(true) if changed == 0 => return Ok(None),
+            Some(true) if refill => return Ok(Some(Unproven::Stale)),
+            Some(true) if missing > 0 => format!(
+                "no file has the claim of {missing} of the {PARTITIONS} partitions. Give that of each old cell"
+            ),
+            Some(true) => format!(
+                "the backup differs from the old cells in {changed} of the {PARTITIONS} partitions. Make a new one, \
+                 and then run the claim's statements again"
+            ),
+        };
+        Err(Error::Refused(format!("{why}. With `--refill` it comes in as it is, out of date")))
     }
 
     fn of_relay(import: &Import) -> Result<Self> {
@@ -111,8 +133,8 @@ impl OldSource {
         let percent = Arc::default();
         let jobs = jobs_of_relay(&folder.mailboxes, options.read_lists()?, Arc::clone(&percent))?;
         let bytes = folder.mailboxes.counters().held_bytes;
-        let (is_final, folder) = (import.is_final_copy != Some(false), Some(folder));
-        Ok(Self { key, relays, is_final, bytes, bucket, jobs: jobs.into(), percent, folder })
+        let (is_final, kind) = (import.is_final_copy != Some(false), Kind::Folder(folder));
+        Ok(Self { key, relays, is_final, bytes, bucket, jobs: jobs.into(), percent, kind })
     }
 }
 
@@ -136,6 +158,11 @@ fn settings_in(path: &Path) -> Result<RelayOptions> {
     if options.is_of_service() { Err(Error::Invalid(why.into())) } else { Ok(options) }
 }
 
+/// The old relays of a service on PostgreSQL: itself, unless its phones had a longer list.
+pub(super) fn keys_of_service(service: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
+    if relays.is_empty() { Ok([service].into()) } else { keys_with(service, relays) }
+}
+
 /// A list that lacks the relay is most likely a newer one, and would not show which relays each journal has used.
 fn keys_with(key: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
     let keys = BTreeSet::from_iter(relays.iter().map(|it| it.key));
@@ -146,9 +173,13 @@ fn keys_with(key: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
     keys.contains(&key).then_some(keys).ok_or(Error::Invalid(why))
 }
 
-/// Returns about what its mailboxes take.
-fn check_backup(path: &Path, service: PeerKey, progress: &mut dyn FnMut(&str)) -> Result<u64> {
-    let (mut backup, mut bytes) = (OldBackup::open(path)?, 0);
+/// Returns about what its mailboxes take, and the sum of each partition's tags.
+fn check_backup(
+    path: &Path,
+    service: PeerKey,
+    progress: &mut dyn FnMut(&str),
+) -> Result<(u64, Vec<i128>)> {
+    let (mut backup, mut bytes, mut tags) = (OldBackup::open(path)?, 0, Vec::new());
     if backup.key != service {
         return Err(Error::Invalid(format!(
             "it is of the service {:.16}, but the key here is {service:.16}. Make the cells with the old \
@@ -158,9 +189,10 @@ fn check_backup(path: &Path, service: PeerKey, progress: &mut dyn FnMut(&str)) -
     }
     while let Some(partition) = backup.next_partition()? {
         bytes += partition.depot.held_bytes();
+        tags.push(partition.tags);
         progress(&format!("Checking the backup: {}%.", 100 * backup.read_bytes / backup.bytes));
     }
-    Ok(bytes)
+    Ok((bytes, tags))
 }
 
 fn about(path: &Path, error: Error) -> Error {
@@ -172,7 +204,11 @@ fn about(path: &Path, error: Error) -> Error {
     }
 }
 
-fn jobs_of_backup(path: &Path, generations: Generations, percent: Arc<AtomicU64>) -> Result<Jobs> {
+fn jobs_of_backup(
+    path: &Path,
+    generations: Arc<Generations>,
+    percent: Arc<AtomicU64>,
+) -> Result<Jobs> {
     let (mut backup, path) = (OldBackup::open(path)?, path.to_owned());
     let partitions = from_fn(move || {
         percent.store(100 * backup.read_bytes / backup.bytes.max(1), Relaxed);
@@ -180,13 +216,12 @@ fn jobs_of_backup(path: &Path, generations: Generations, percent: Arc<AtomicU64>
     });
     let jobs = move |partition| match partition {
         Err(error) => Either::Left(once(Err(error))),
-        Ok(OldPartition { number, mut depot, push_records, banned, admitted }) => {
-            let generation = generations.of(number);
-            depot.generation = generation.unwrap_or_default();
+        Ok(OldPartition { number, mut depot, push_records, banned, admitted, .. }) => {
+            depot.generation = generations.of(number).unwrap_or_default();
             let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), 0, 1);
             let records =
                 push_records.into_iter().map(|(phone, it)| Ok(Job::PushRecord(phone, it)));
-            let all = mailboxes_of(mailboxes, generation.is_some());
+            let all = mailboxes_of(mailboxes);
             Either::Right(all.chain(lists([admitted, banned])).chain(records))
         }
     };
@@ -199,7 +234,7 @@ fn jobs_of_relay(
     percent: Arc<AtomicU64>,
 ) -> Result<Jobs> {
     let (count, mut done) = (of.journal_count()?.max(1), 0);
-    let mailboxes = mailboxes_of(of.clone(), true).inspect(move |_| {
+    let mailboxes = mailboxes_of(of.clone()).inspect(move |_| {
         percent.store(100 * done / count, Relaxed);
         done += 1;
     });
@@ -216,11 +251,11 @@ fn jobs_of_relay(
     Ok(Box::new(mailboxes.chain(lists(listed)).chain(records)))
 }
 
-fn mailboxes_of(of: Arc<Mailboxes>, has_generation: bool) -> impl Iterator<Item = Result<Job>> {
+fn mailboxes_of(of: Arc<Mailboxes>) -> impl Iterator<Item = Result<Job>> {
     let mut last = None;
     let mut job = move || {
         last = of.next_journal(last)?;
-        Ok(last.map(|id| Job::Mailbox { of: of.clone(), id, has_generation }))
+        Ok(last.map(|id| Job::Mailbox { of: of.clone(), id }))
     };
     from_fn(move || job().transpose()).fuse()
 }

@@ -28,7 +28,7 @@ pub(super) struct Head {
 struct Version {
     key: Range<u32>,
     /// The [`start_of`] its key, which spares a search most looks at bytes that no cache holds.
-    start: u64,
+    start: [u64; 2],
     value: Option<Range<u32>>,
     layer: u8,
 }
@@ -189,8 +189,11 @@ impl Head {
     }
 }
 
-/// The first eight bytes of a key, as a number. A greater key never has a smaller one.
-fn start_of(key: &[u8]) -> u64 {
-    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
-    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+/// The first 16 bytes of a key, as numbers. A greater key never has smaller ones. Statements agree in their first 13.
+fn start_of(key: &[u8]) -> [u64; 2] {
+    let number = |bytes: &[u8]| match bytes.first_chunk() {
+        Some(first) => u64::from_be_bytes(*first),
+        None => bytes.iter().rfold(0, |rest, byte| rest >> 8 | u64::from(*byte) << 56),
+    };
+    [number(key), number(key.get(8..).unwrap_or_default())]
 }

@@ -3,17 +3,19 @@
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kinfold_core::{DiskError, Stint};
 
 use crate::files;
 use crate::folder::{At, Folder, open_private, unless_full};
 use crate::store::sectors::Sectors;
-use crate::vault::Origin;
+use crate::vault::{Origin, is_linked_into};
 
 const FILE: &str = "origin";
-const NEXT_FILE: &str = "origin.new";
+pub(super) const NEXT_FILE: &str = "origin.new";
+/// Where the file is while a claim bars the folder.
+const BARRED_FILE: &str = "origin.new/origin";
 
 /// The file holds the folder's number and its own origin. Each opening makes a new one, so that a copy
 /// which was written over the old one is noticed too. A folder with no such file is new or from before
@@ -60,11 +62,32 @@ pub(super) fn last(
     sectors: &Sectors,
     noted: Option<u64>,
 ) -> Result<(u64, bool), DiskError> {
-    if !folder.has(FILE)? {
-        return Ok((Stint::default().folder, noted.is_some()));
-    }
-    let (number, is_original) = read(folder, sectors)?.unwrap_or_default();
+    let Some(path) = find(folder)? else { return Ok((Stint::default().folder, noted.is_some())) };
+    let (number, is_original) = parse(&path, &sectors.read_file(&path)?)?.unwrap_or_default();
     Ok((number, is_copy((number, is_original), noted)))
+}
+
+/// Whether a folder that does not look like a copy may be one: it has no origin, or is a snapshot of hard links.
+/// Only the lock is older than every such snapshot, since each start makes a new origin.
+pub(super) fn may_hide_copy(folder: &Folder) -> Result<bool, DiskError> {
+    Ok(find(folder)?.is_none() || is_linked_into(folder.lock_file(), folder).at(folder.path())?)
+}
+
+/// Leaves a copy of the file in its place. Call it again if it is cut short.
+pub(super) fn move_into_bar(folder: &Folder) -> crate::Result<()> {
+    let barred = folder.path().join(BARRED_FILE);
+    if find(folder)?.as_ref() != Some(&barred) {
+        folder.rename(FILE, BARRED_FILE)?;
+    }
+    let bar = folder.path().join(NEXT_FILE);
+    File::open(&bar).and_then(|it| it.sync_all()).at(&bar)?;
+    files::replace(&folder.path().join(FILE), std::fs::read(&barred).at(&barred)?)
+}
+
+fn find(folder: &Folder) -> Result<Option<PathBuf>, DiskError> {
+    let is_barred = folder.path().join(NEXT_FILE).is_dir() && folder.has(BARRED_FILE)?;
+    let name = if is_barred { BARRED_FILE } else { FILE };
+    Ok(folder.has(name)?.then(|| folder.path().join(name)))
 }
 
 fn is_copy((number, is_original): (u64, bool), noted: Option<u64>) -> bool {
@@ -86,17 +109,12 @@ pub(super) fn noted(path: &Path) -> Result<Option<u64>, DiskError> {
 
 /// A relay may be unable to write beside its key, and runs without the note.
 pub(super) fn note(path: &Path, number: u64) {
-    if let Err(error) = files::replace(path, &format!("{number}\n")) {
+    if let Err(error) = files::replace(path, format!("{number}\n")) {
         tracing::warn!(%error, "an old data folder that is put back may go unnoticed");
     }
 }
 
 /// Its number, and whether it is the original. `None` for a file that is missing or damaged. An error says nothing about the folder.
-fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<(u64, bool)>, DiskError> {
-    let path = folder.path().join(FILE);
-    parse(&path, &sectors.read_file(&path)?)
-}
-
 fn parse(path: &Path, bytes: &[u8]) -> Result<Option<(u64, bool)>, DiskError> {
     let parts = bytes.split_first_chunk().and_then(|(it, rest)| Some((*it, *rest.first_chunk()?)));
     let Some((number, mark)) = parts else { return Ok(None) };

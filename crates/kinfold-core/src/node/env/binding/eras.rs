@@ -5,9 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ERAS_MAX;
+
 const ERA_SHIFT: u32 = 32;
-/// How many eras a store remembers.
-const ERAS_MAX: usize = 16;
 
 /// Where a new era starts. Earlier releases counted in era 0.
 pub(super) fn first_count(random: u64) -> u64 {

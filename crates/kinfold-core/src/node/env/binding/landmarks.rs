@@ -7,16 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::OpenVault;
 use crate::journal::Spans;
+use crate::limits::{CLOSING_DIGESTS_MAX, REPLACED_SPANS_MAX};
 use crate::proposal::Span;
 use crate::statement::Statement;
 use crate::{Hash, JournalId, LogId};
 
-const CLOSINGS_MAX: usize = 16;
-/// In a log with more gaps than this, the facts after them count as lost too.
-const REPLACED_SPANS_MAX: usize = 16;
-
 /// Digests of a guardian's last closings, newest first. They take the same room at any age.
-pub(in crate::node) type Closings = [[u8; 4]; CLOSINGS_MAX];
+pub(in crate::node) type Closings = [[u8; 4]; CLOSING_DIGESTS_MAX];
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::node) struct Landmarks {

@@ -9,13 +9,13 @@ use serde_bytes::ByteBuf;
 use super::{Bound, OpenVault, Stamp, Unbound, WRITTEN_VERSION, eras};
 use crate::crypto::{DataKey, Erased, Rng, Sealed, SigningSecret};
 use crate::ids::{decode, encode};
+use crate::limits::WITHDRAWN_MOVES_MAX;
 use crate::{
     Contact, Error, Hash, IdentityId, JournalId, MoveKey, MoveReceipt, MoveRequest, PeerKey,
     Result, Time,
 };
 
 const CONTEXT: &[u8] = b"kinfold 2 move";
-const WITHDRAWN_MAX: usize = 8;
 
 /// How far this vault has come in a move. Earlier releases stored the first five variants.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -345,7 +345,7 @@ impl OpenVault {
         let all = self.moving().asking().into_iter().chain(&self.unbound.withdrawn);
         let mut all = Vec::from_iter(all.filter(|it| Some(it.request()) != except));
         all.sort_by_cached_key(|it| !self.unbound.has_receipted(it));
-        all.into_iter().take(WITHDRAWN_MAX).cloned().collect()
+        all.into_iter().take(WITHDRAWN_MOVES_MAX).cloned().collect()
     }
 
     fn blank(&mut self, moving: Moving, withdrawn: Vec<Asking>, rng: &mut Rng) -> Result<()> {

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{ReadOnly, Record, advance};
 use crate::journal::Opposition;
-use crate::node::env::stretches::{self, Keyed, SITTINGS_MAX, Stretch};
+use crate::limits::SITTINGS_MAX;
+use crate::node::env::stretches::{self, Keyed, Stretch};
 use crate::{Boot, Hash, Head, Key, LogId, OperationId, SeatKey};
 
 pub(in crate::node) type DeviceRecord = ReadOnly<DeviceFields>;

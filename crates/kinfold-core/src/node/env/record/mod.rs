@@ -23,7 +23,6 @@ pub(in crate::node) use self::guardian::{
 pub(in crate::node) use self::marks::Flags;
 use self::marks::Mark;
 pub(in crate::node) use self::own::{Former, Intent, OpenOperation, Own};
-pub(in crate::node) use self::peers::CONTACTS_MAX;
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::node::env::journal_home::JournalHome;

@@ -2,12 +2,10 @@
 
 use super::Record;
 use crate::cards::CardKey;
+use crate::limits::CONTACTS_MAX;
 use crate::node::env::journal_home::JournalHome;
 use crate::token::Certainty;
 use crate::{Contact, IdentityId};
-
-/// The most contacts that a token can bring.
-pub(in crate::node) const CONTACTS_MAX: usize = 32;
 
 /// Names and cards.
 impl Record {

@@ -1,12 +1,12 @@
 //! What a record knows of the statements that its phone has signed, and of the views that it has shown.
 
 use super::Record;
+use crate::limits::VERSION_SKIPS_MAX;
 use crate::statement::Statement;
 use crate::{Head, Role};
 
 /// More statements than one flush signs.
 const SKIPPED_VERSIONS: u64 = 1 << 16;
-const SKIPS_MAX: usize = 16;
 
 impl Record {
     /// Whether `statement` is by one of this phone's seats and yet never reached this vault.
@@ -57,7 +57,7 @@ impl Record {
 
     /// Leaves out the versions that a lost data folder may have used just before a crash.
     pub(super) fn skip_versions(&mut self) {
-        self.0.skips.drain(..self.0.skips.len().saturating_sub(SKIPS_MAX - 1));
+        self.0.skips.drain(..self.0.skips.len().saturating_sub(VERSION_SKIPS_MAX - 1));
         self.0.skips.push(self.0.version);
         self.0.version = self.version.saturating_add(SKIPPED_VERSIONS);
     }

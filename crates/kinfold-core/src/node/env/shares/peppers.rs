@@ -12,17 +12,13 @@ use crate::chain::Beginning;
 use crate::crypto::{DataKey, Pepper, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
+use crate::limits::{PEPPER_EPOCHS_MAX, WRAPPED_PEPPERS_MAX};
 use crate::node::Env;
 use crate::proposal::Motion;
 use crate::roster::Epoch;
 use crate::{Result, SeatKey};
 
-/// For how many epochs after a deal each has peppers of its own. Later ones share the last.
-const EPOCHS_MAX: u64 = 1 << 14;
-/// The most peppers in a wrap, which is enough for 28 deals. Handovers have the older ones.
-const WRAPPED_MAX: usize = 256;
-
-const _: () = assert!(crate::limits::YOUNG_UNASKED_EPOCHS_MAX < EPOCHS_MAX);
+const _: () = assert!(crate::limits::YOUNG_UNASKED_EPOCHS_MAX < PEPPER_EPOCHS_MAX);
 
 /// By the epoch of a deal and a guardian's index in it: the latest epoch whose pepper is known.
 #[derive(Default, Serialize, Deserialize)]
@@ -62,7 +58,7 @@ impl Latest {
     }
 
     fn bound(&mut self) {
-        while self.0.len() > WRAPPED_MAX {
+        while self.0.len() > WRAPPED_PEPPERS_MAX {
             self.0.pop_first();
         }
     }
@@ -97,7 +93,7 @@ impl Env {
             return Ok(None);
         }
         let last = Pepper::last(self.vault.secret(seat)?, &encode(&(journal.id, epoch.dealt)));
-        Ok(Some(last.earlier(EPOCHS_MAX - link(epoch.dealt, epoch.number))))
+        Ok(Some(last.earlier(PEPPER_EPOCHS_MAX - link(epoch.dealt, epoch.number))))
     }
 
     /// What gives `keys` their peppers again. The first has the number `first`.
@@ -121,5 +117,5 @@ impl Env {
 
 /// Where in its guardian's chain the pepper of epoch `number` is.
 fn link(dealt: u64, number: u64) -> u64 {
-    (number - dealt).min(EPOCHS_MAX)
+    (number - dealt).min(PEPPER_EPOCHS_MAX)
 }

@@ -66,7 +66,7 @@ impl State {
             }
             it.now_s += WAIT_S;
             // A mailbox of the home needs no luck, and any other peer not even its memory.
-            let mark = if reach == Reach::Env { 0 } else { it.now_s };
+            let mark = if reach == Reach::Home { 0 } else { it.now_s };
             it.holders.note(PeerKey([9; 32]), Look { reach, mark, at_s: it.now_s });
             it.count(true) == 0
         });
@@ -76,7 +76,7 @@ impl State {
     fn look(&mut self, at: usize) {
         let (key, peer) = (PeerKey([at as u8; 32]), self.peers[at]);
         let mark = if self.rule == Rule::IgnoresGenerations { 0 } else { peer.generation };
-        let reach = match [Reach::Env, self.other][at] {
+        let reach = match [Reach::Home, self.other][at] {
             Reach::Other if self.rule == Rule::AnyMemberAttests => Reach::Device,
             reach => reach,
         };
@@ -86,8 +86,8 @@ impl State {
 
     /// A second passes. If the mailboxes are cut off, which they do not know, the guardian wakes once and is killed.
     fn pass(&mut self, is_cut_off: bool) {
-        for (at, reach) in [Reach::Env, self.other].into_iter().enumerate() {
-            let is_silent = is_cut_off && reach == Reach::Env;
+        for (at, reach) in [Reach::Home, self.other].into_iter().enumerate() {
+            let is_silent = is_cut_off && reach == Reach::Home;
             if is_silent && self.rule != Rule::ForgetsFailedWakes {
                 self.holders.note_try(PeerKey([at as u8; 32]), self.now_s, 0);
             }
@@ -95,9 +95,9 @@ impl State {
         let shows = |(peer, reach): (&Peer, Reach)| {
             peer.holds
                 && !peer.is_down
-                && (reach == Reach::Device || (reach == Reach::Env && !is_cut_off))
+                && (reach == Reach::Device || (reach == Reach::Home && !is_cut_off))
         };
-        self.visible_s += u64::from(self.peers.iter().zip([Reach::Env, self.other]).any(shows));
+        self.visible_s += u64::from(self.peers.iter().zip([Reach::Home, self.other]).any(shows));
         self.now_s += 1;
     }
 
@@ -127,8 +127,8 @@ impl State {
 }
 
 fn starts(rule: Rule) -> impl Iterator<Item = State> {
-    [Reach::Env, Reach::Device, Reach::Other].into_iter().map(move |other| {
-        let peers = [true, other != Reach::Env].map(|holds| Peer { holds, ..Peer::default() });
+    [Reach::Home, Reach::Device, Reach::Other].into_iter().map(move |other| {
+        let peers = [true, other != Reach::Home].map(|holds| Peer { holds, ..Peer::default() });
         let mut holders = StanceHolders::default();
         holders.begin(0);
         State { rule, now_s: 0, visible_s: 0, peers, other, holders }
@@ -142,7 +142,7 @@ fn no_wait_ends_on_one_yes_before_the_owner_could_see_the_request_for_all_of_it(
 
 #[test]
 fn after_any_history_a_wait_ends_while_any_peer_shows_the_request() {
-    for reach in [Reach::Env, Reach::Other] {
+    for reach in [Reach::Home, Reach::Other] {
         assert!(starts(Rule::Whole).all(|it| it.always_ends(STEPS - 2, reach)));
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Net;
 use crate::ids::decode;
+use crate::limits::PUSH_TOKEN_ANSWERS_MAX;
 use crate::node::Env;
 use crate::rows::{RowKey, Table};
 use crate::wire::{Message, Registration, Serial};
@@ -16,8 +17,6 @@ use crate::{LinkId, PeerKey, PushRefusal, PushRelay, PushStatus, PushToken, Resu
 const REFRESH_S: u64 = 24 * 3600;
 /// How long a wake goes on only for a relay's answer.
 const ANSWER_MS: u64 = 3_000;
-/// The most relays whose answers are kept. A further one is told again in each wake.
-const ANSWERS_MAX: usize = 128;
 
 /// How far one link has come with the token.
 #[derive(Default)]
@@ -118,7 +117,7 @@ impl Net {
             let relay = PushRelay { key: state.session.peer, refusal };
             kept.answers.retain(|it| it.relay.key != relay.key);
             kept.answers.insert(0, Answer { relay, book, at_s: env.now.wall_s });
-            kept.answers.truncate(ANSWERS_MAX);
+            kept.answers.truncate(PUSH_TOKEN_ANSWERS_MAX);
             env.rows.put(&row(), &kept)?;
             self.register_everywhere(env)?;
         }

@@ -99,7 +99,7 @@ impl Net {
                 self.channel(journal.id, link).into_iter().for_each(Channel::on_missed)
             }
             Message::DiskFull => {
-                self.channel(journal.id, link).into_iter().for_each(|it| it.is_disk_full = true)
+                self.channel(journal.id, link).into_iter().for_each(Channel::on_disk_full)
             }
             Message::Full { is_final } => self.on_full(journal, link, is_final),
             Message::Busy { retry_ms } => {

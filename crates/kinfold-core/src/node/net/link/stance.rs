@@ -48,7 +48,7 @@ impl Net {
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         // A service's relay of 0.8.0 answers the same after an outage.
         let hides_outages = channel.is_service && is_old;
-        let (peer, has_gap) = (channel.reader.peer, channel.gap.is_some());
+        let (peer, has_gap) = (channel.reader.peer, channel.gaps().worst.is_some());
         if has_gap && matches!(message, Message::Refilling(gaps) if gaps.worst.is_none()) {
             // Its next answer names the generation that has just begun.
             channel.doubt();
@@ -65,7 +65,7 @@ impl Net {
             _ => return Ok(()),
         };
         let reach = if env.home_of(journal.id).any(|mailbox| mailbox == peer) {
-            Reach::Env
+            Reach::Home
         } else if journal.epoch.devices.iter().any(|it| it.seat.phone() == peer) {
             Reach::Device
         } else {
@@ -76,7 +76,7 @@ impl Net {
         let mark = stamp.map_or(0, |it| u32::from_be_bytes(it.generation).into());
         let has_lost = !holds && (stamp.is_none() || matches!(message, Message::Denied { .. }));
         // Nobody closes the gap of a mailbox outside the home.
-        let has_break = has_lost || hides_outages || (has_gap && reach == Reach::Env);
+        let has_break = has_lost || hides_outages || (has_gap && reach == Reach::Home);
         let said = journal.statement(&mut env.rows, slot)?.map(|it| it.body);
         let Some(Body::Stance(said)) = said else { return Ok(()) };
         let named = said.requests.iter().map(|(request, _)| request.id());

@@ -11,6 +11,7 @@ use crate::crypto::threshold::{self, GroupSecret, GroupSignature, Partial};
 use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
+use crate::limits::CACHED_DATA_KEYS_MAX;
 use crate::node::Owner;
 use crate::node::env::shares::{
     Label, Latest, Wrapped, decode_peppered, derive_key, encode_peppered, key_shares_context,
@@ -20,8 +21,6 @@ use crate::roster::{Circle, Deal, Device, Epoch};
 use crate::rows::{RowKey, Table, missing};
 use crate::statement::{Body, Kind, Section, Statement};
 use crate::{Error, Result, SeatKey};
-
-const CACHED_KEYS_MAX: usize = 8;
 
 /// The parts of each signature, with their guardians' indices.
 type Parts = BTreeMap<Label, Vec<(usize, Partial)>>;
@@ -105,7 +104,7 @@ impl Owner<'_> {
         let key = self.stored_key(journal, &journal.key(Table::DataKey).number(number))?;
         if let Some(key) = &key {
             let cached = &mut self.reader(journal).keys;
-            cached.truncate(CACHED_KEYS_MAX - 1);
+            cached.truncate(CACHED_DATA_KEYS_MAX - 1);
             cached.insert(0, (number, key.clone()));
         }
         Ok(key)

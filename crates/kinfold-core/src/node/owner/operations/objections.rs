@@ -4,16 +4,13 @@
 //! must stop a release or the end is also said in the device's standing objections.
 
 use crate::journal::{Check, Journal, Opposition, Waiting};
-use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
+use crate::limits::{OBJECTIONS_MAX, OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::env::record::{Intent, OpenOperation};
 use crate::node::env::standing::MaySign;
 use crate::node::{Env, Owner};
 use crate::proposal::Proposal;
 use crate::statement::{Body, Kind, Slot};
 use crate::{Hash, JournalId, OperationId, OperationState, Result};
-
-/// A device's statement also has a failed check, an open cancel and a kept one.
-const OBJECTIONS_MAX: usize = REQUESTS_MAX - 3;
 
 impl Owner<'_> {
     /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never

@@ -32,7 +32,7 @@ pub(super) const ENDING: usize = COPIED_VALUES_MAX + 1;
 const _: () = assert!(ENDING <= LogId::SIDES_MAX);
 
 /// More than a write of a pass costs against the quota, besides its key, its value and its ends.
-const WRITE_BYTES_MAX: u64 = 512;
+pub(super) const WRITE_BYTES_MAX: u64 = 512;
 
 /// What a fact of a pass holds.
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +60,7 @@ impl Copying<'_, '_> {
         let own = staying.is_empty().then_some(OWN);
         let mut streams = Vec::from_iter(own);
         if values.len() > streams.len() {
-            streams.extend(self.sides_beside(key, &staying)?);
+            streams.extend(self.sides_beside(key, &staying, &[])?);
         }
         let (values, rest) =
             values.split_at(values.len().min(streams.len()).min(COPIED_VALUES_MAX));
@@ -90,28 +90,35 @@ impl Copying<'_, '_> {
         self.copy(streams[0], key, first, origin, [parents, below].concat()).map(drop)
     }
 
-    /// The first stream in which a write of each key of the `plans` replaces nothing that must stay.
-    pub(super) fn stream_for(&mut self, plans: &BTreeMap<Key, Plan>) -> Result<Option<usize>> {
+    /// The first stream in which a write of each key of the `plans`, `behind` some facts, replaces nothing that must stay.
+    pub(super) fn stream_for(
+        &mut self,
+        plans: &BTreeMap<Key, Plan>,
+        behind: &[Head],
+    ) -> Result<Option<usize>> {
         let mut streams = Vec::from_iter(OWN..ENDING);
         for (key, plan) in plans {
             let staying = self.staying(&plan.held, &plan.ends());
             if !staying.is_empty() {
-                let sides = self.sides_beside(key, &staying)?;
+                let sides = self.sides_beside(key, &staying, behind)?;
                 streams.retain(|it| sides.contains(it));
             }
         }
         Ok(streams.first().copied())
     }
 
-    /// Writes the one copy or end of each of the `plans` as a batch in `stream`, the ends last.
+    /// Writes the one copy or end of each of the `plans` as a batch in `stream`, the ends last, and `behind` some facts.
+    /// Returns its last fact.
     pub(super) fn write_together(
         &mut self,
         stream: usize,
         plans: &BTreeMap<Key, Plan>,
-    ) -> Result<()> {
+        behind: &[Head],
+    ) -> Result<Option<Head>> {
         let values = || plans.iter().filter_map(|(key, it)| Some((key, it, it.values.first()?)));
         let origin = |it: &Plan| Origin { original: None, ends: fitting(&it.ends()).into() };
-        let log = (stream, values().map(|it| lane_of(it.2)).max().unwrap_or(Lane::Main));
+        let lanes = values().map(|it| lane_of(it.2)).chain(behind.iter().map(|it| it.log.lane));
+        let log = (stream, lanes.max().unwrap_or(Lane::Main));
         let mut bytes = values().map(|it| it.2.version.bytes).sum();
         let mut ends = Vec::new();
         for (key, plan) in plans {
@@ -132,19 +139,26 @@ impl Copying<'_, '_> {
         if has_put {
             self.check_can_copy(values().map(|it| it.2), bytes)?;
         }
-        let parents = self.parents_over(stream, plans.values().flat_map(|it| &it.held))?;
+        let mut parents = self.parents_over(stream, plans.values().flat_map(|it| &it.held))?;
+        parents.extend(behind);
         let chunks = values().map(|it| self.copy_chunks(stream, it.2, &parents));
         let chunks = chunks.collect::<Result<Vec<_>>>()?;
         self.owner.seal(self.successor)?;
-        let notes = Notes::new(self.id_of(log), plans.len(), has_put);
+        // Ends spare their copies until the fact before them has settled, so one stands for the puts that are ahead.
+        let stands_in = !(has_put || behind.is_empty());
+        let writes = plans.len() + usize::from(stands_in);
+        let mut notes = Notes::new(self.id_of(log), writes, has_put || stands_in);
+        if stands_in {
+            self.write_blank(log, notes.next(None, &[]), parents.clone())?;
+        }
         for ((key, plan, value), spans) in values().zip(chunks) {
-            let trailer = (notes.of(None, &[]), origin(plan));
+            let trailer = (notes.next(None, &[]), origin(plan));
             self.write_copy(log, key, (value, spans), trailer, parents.clone())?;
         }
         for (key, plan, ended) in ends {
-            self.end(log, key, (notes.of(self.tip(log), &ended), origin(plan)), parents.clone())?;
+            self.end(log, key, (notes.next(self.tip(log), &ended), origin(plan)), parents.clone())?;
         }
-        Ok(())
+        Ok(self.tip(log))
     }
 
     /// The parents of a write in `stream` that takes the place of those `held`.
@@ -159,7 +173,7 @@ impl Copying<'_, '_> {
         let mut parents = self.owner.seen(self.successor)?;
         for write in held {
             if self.may_follow(write.place) {
-                parents.push(match write.is_of_batch() {
+                parents.push(match write.batch().is_some() {
                     true => self.owner.end_of_run(self.successor, write.place)?,
                     false => write.head(self.successor),
                 });
@@ -177,14 +191,19 @@ impl Copying<'_, '_> {
         }))
     }
 
-    /// The side streams in which a write of `key` replaces none of the `staying` writes, nor their like.
-    fn sides_beside(&mut self, key: &Key, staying: &[&Write]) -> Result<Vec<usize>> {
+    /// The side streams in which a write of `key`, `behind` some facts, replaces none of the `staying` writes, nor their like.
+    fn sides_beside(
+        &mut self,
+        key: &Key,
+        staying: &[&Write],
+        behind: &[Head],
+    ) -> Result<Vec<usize>> {
         if staying.is_empty() {
             return Ok(Vec::from_iter(1..ENDING));
         }
         let (kept, mut sides) = (self.with_their_like(key, staying)?, Vec::new());
         for side in 1..ENDING {
-            let below = self.below(side)?;
+            let below = self.below(side, behind)?;
             sides.extend(kept.iter().all(|it| !below.has(it.place)).then_some(side));
         }
         Ok(sides)
@@ -205,9 +224,9 @@ impl Copying<'_, '_> {
         Ok(all)
     }
 
-    fn below(&mut self, stream: usize) -> Result<Cut> {
+    fn below(&mut self, stream: usize, behind: &[Head]) -> Result<Cut> {
         let tips = [Lane::Main, Lane::Bulk].into_iter().filter_map(|it| self.tip((stream, it)));
-        let tips = Vec::from_iter(tips);
+        let tips = Vec::from_iter(tips.chain(behind.iter().copied()));
         Ok(self.successor.find_held(&mut self.owner.env.rows, &tips)?.ancestors)
     }
 
@@ -223,10 +242,13 @@ impl Copying<'_, '_> {
     /// Gives an empty main log a first fact, which changes nothing. A large value has its chunks.
     fn begin_log(&mut self, log: Log) -> Result<()> {
         if log.1 == Lane::Main && self.tip(log).is_none() {
-            let (key, now_s) = (Key::new(MARKS, "first"), self.owner.env.now.wall_s);
-            self.write(log, (&key, Value::Deleted), now_s, &Trailer::default(), Vec::new())?;
+            self.write_blank(log, Vec::new(), Vec::new())?;
         }
         Ok(())
+    }
+
+    fn write_blank(&mut self, log: Log, notes: Dismissed, parents: Vec<Head>) -> Result<()> {
+        self.end(log, &Key::new(MARKS, "first"), (notes, Origin::default()), parents)
     }
 
     fn end(&mut self, log: Log, key: &Key, trailer: Trailer, parents: Vec<Head>) -> Result<()> {

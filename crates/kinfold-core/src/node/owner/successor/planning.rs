@@ -36,9 +36,13 @@ pub(super) struct Plan {
     pub awaits_doubts: bool,
     /// Whether only pending facts account for some firm value.
     awaits_copy: bool,
-    /// The firm writes that are of [batches](super::batches), and that no settled list or tally has.
+    /// Whether one of those is no copy that shows and that this device may descend from.
+    awaits_other: bool,
+    /// The ends of the [batches](super::batches) of the firm writes that no settled list or tally has.
     pub batches: Vec<Place>,
-    /// Whether one is a delete, so that a replaced save may live on under another key.
+    /// Those that have given the key a value, or have left it without any.
+    pub last_batches: Vec<Place>,
+    /// Whether one of those writes is a delete, so that a replaced save may live on under another key.
     pub has_moved: bool,
     /// Whether this device holds as firm all that the successor has of the key, and all that this lists.
     /// Only then does it know that nothing there has replaced its orphans.
@@ -59,6 +63,12 @@ impl Plan {
         !(self.awaits_copy || self.awaits_doubts)
             && self.doubted.is_empty()
             && self.values.len() < 2
+    }
+
+    /// Whether a fact that descends from the pending writes among those `held` is safe only once the key is.
+    pub fn is_copied(&self) -> bool {
+        !(self.awaits_other || self.awaits_doubts)
+            && (self.values.is_empty() && self.doubted.is_empty())
     }
 }
 
@@ -83,7 +93,12 @@ impl Copying<'_, '_> {
         for source in &verdict.current {
             let state = self.account_for(key, source, &verdict, &known)?;
             plan.is_safe &= state == Some(SaveState::Acknowledged);
-            plan.awaits_copy |= state == Some(SaveState::Pending);
+            if state == Some(SaveState::Pending) {
+                let mut own = held.iter().filter(|it| self.may_follow(it.place));
+                plan.awaits_copy = true;
+                plan.awaits_other |=
+                    !own.any(|it| it.originals().any(|of| source.names.contains(&of)));
+            }
             if state.is_none() {
                 match is_behind || self.is_in_doubt(source.version.save)? {
                     true => plan.doubted.push(source.clone()),
@@ -107,10 +122,13 @@ impl Copying<'_, '_> {
             }
         }
         plan.knows_all = !plan.orphans.is_empty() && self.knows_all(&verdict, &known)?;
-        for write in verdict.firm_history().filter(|it| it.is_of_batch()) {
-            if self.pass.lists.state_of(&[SaveId::of(write.fact)]) != Some(SaveState::Acknowledged)
+        for write in verdict.firm_history() {
+            if let Some(batch) = write.batch()
+                && self.pass.lists.state_of(&[SaveId::of(write.fact)])
+                    != Some(SaveState::Acknowledged)
             {
-                plan.batches.push(write.place);
+                plan.batches.push(batch);
+                plan.last_batches.extend(verdict.rests_on(write).then_some(batch));
                 plan.has_moved |= write.bytes.is_none();
             }
         }

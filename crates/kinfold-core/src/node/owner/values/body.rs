@@ -9,7 +9,7 @@ use crate::fact::FactBody;
 use crate::fact::Run;
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
-use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
+use crate::limits::{CHUNK_BYTES, DISMISSED_MAX, DISMISSED_STRETCHES_MAX, VALUE_BYTES_MAX};
 use crate::node::Owner;
 use crate::node::env::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::successor::origin::{ENDS_MAX, Origin};
@@ -53,11 +53,6 @@ const IMPRINTED: u8 = 126;
 
 /// Stands for the clock in a copy of a write that has none.
 pub(in crate::node::owner) const UNDATED: u64 = u64::MAX;
-
-/// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
-pub(in crate::node) const DISMISSED_MAX: usize = 64;
-/// More stretches than a list of that many logs needs.
-pub(super) const STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::node) enum Value<'a> {
@@ -166,7 +161,7 @@ pub(super) fn decode_end(rest: &[u8]) -> Option<End> {
             let ((sitting, list), rest) = postcard::take_from_bytes::<(_, Dismissed)>(rest).ok()?;
             let origin = if rest.is_empty() { None } else { Some(decode::<Origin>(rest)?) };
             let fits = origin.iter().all(|it| it.ends.len() <= ENDS_MAX);
-            (fits && list.len() <= STRETCHES_MAX).then_some((
+            (fits && list.len() <= DISMISSED_STRETCHES_MAX).then_some((
                 Some(sitting),
                 Some(list),
                 None,

@@ -152,11 +152,9 @@ impl Owner<'_> {
     fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let Some(saved) = Mutation::decode(&plain) else { return Ok(()) };
-        if saved.is_of_batch() {
-            let run = journal.segment_index(&mut self.env.rows, place)?;
-            if place.seq + 1 == run.first + run.ids.len() as u64 {
-                let first = run.first.max(journal.root.settled.get(place.branch) + 1);
-                self.save_batch_again(journal, first, place, followed)?;
+        if let Some(last) = saved.end_of_batch(place.seq) {
+            if place.seq == last {
+                self.save_batch_again(journal, place, followed)?;
             }
         } else if self.is_to_repeat(journal, &saved, place, followed)? {
             self.write_again(journal, &Key::new(saved.context, saved.name), place, Lost::Dismiss)?;
@@ -176,19 +174,18 @@ impl Owner<'_> {
         Ok(!saved.is_of_pass() && self.is_last_word(journal, &key, place, followed)?)
     }
 
-    /// Repeats as one batch the last words among the writes from position `first` to `last`. If a put is
+    /// Repeats as one batch the last words among the unsettled writes of the one that ends at `last`. If a put is
     /// not among those, the deletes stay orphans: one may be of that value's old name.
     fn save_batch_again(
         &mut self,
         journal: &mut Journal,
-        first: u64,
         last: Place,
         followed: &Cut,
     ) -> Result<()> {
         let (mut saves, mut has_left_put) = (Vec::new(), false);
-        for place in (first..=last.seq).map(|seq| Place { seq, ..last }) {
-            let plain = self.plaintext(journal, place)?.unwrap_or_default();
-            let Some(saved) = Mutation::decode(&plain) else { continue };
+        for (place, plain) in self.batch_up_to(journal, last)? {
+            let saved = Mutation::decode(&plain).filter(|_| !journal.root.settled.has(place));
+            let Some(saved) = saved else { continue };
             let (key, is_put) =
                 (Key::new(saved.context, saved.name), saved.value.bytes().is_some());
             if !self.is_to_repeat(journal, &saved, place, followed)? {

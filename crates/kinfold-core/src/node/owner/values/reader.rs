@@ -7,12 +7,10 @@ use super::parked::ParkedCache;
 use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
+use crate::limits::AUTHORS_MAX;
 use crate::node::Owner;
 use crate::rows::missing;
 use crate::{FactId, Hash, Head, PeerKey, Result};
-
-/// The most seats that have left whose phones and names are kept.
-const AUTHORS_MAX: usize = 32;
 
 /// All of it can be found again in the store.
 #[derive(Default)]

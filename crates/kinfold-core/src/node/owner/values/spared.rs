@@ -6,12 +6,10 @@
 
 use super::writes::Write;
 use crate::journal::{Journal, Place};
+use crate::limits::SPARED_MAX;
 use crate::node::Owner;
 use crate::node::env::stretches::Spare;
 use crate::{Key, Result, Scope};
-
-/// The most values that one write spares.
-pub(super) const SPARED_MAX: usize = 8;
 
 impl Owner<'_> {
     /// Adds the spared values of `key` to its `current` writes, and returns how many. Those and the `replaced`

@@ -170,7 +170,7 @@ impl Owner<'_> {
         self.check_all_opened(journal)?;
         let newest = self.newest(journal, key)?;
         let (current, held) = self.current(journal, key, newest, Scope::Latest)?;
-        let parked = self.parked_orphans(journal, key, &current)?;
+        let parked = self.parked_orphans(journal, key, Some(Scope::Latest))?;
         let (mut orphans, mut replaced) = (Vec::new(), Vec::new());
         for write in held {
             if self.any_replaces(journal, &parked, (write.head(journal), write.stretch(journal)))? {

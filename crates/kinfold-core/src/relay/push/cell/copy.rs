@@ -5,13 +5,12 @@ use serde::{Deserialize, Serialize};
 use super::super::record::{Need, Record, Sent, Want};
 use crate::Hash;
 use crate::ids::{decode, encode};
+use crate::limits::PUSH_JOINED_WANTS_MAX;
 
 /// The first byte of a copy. A lone relay's record has another, and reads as a copy that no twin has written.
 const VERSION: u8 = 2;
 /// An empty record is kept this long, so that a twin which was away brings back no token that was removed.
 const EMPTY_MS: u64 = 31 * 24 * 3_600_000;
-/// A join adds no wants beyond these, which is more than one writer can place.
-const JOINED_WANTS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Copy {
@@ -86,7 +85,7 @@ impl Copy {
         wants.retain(|want| !loser.has_ended(want));
         let theirs =
             loser.record.wants.iter().filter(|it| !winner.has(it) && !winner.has_ended(it));
-        wants.extend(theirs.take(JOINED_WANTS_MAX.saturating_sub(wants.len())));
+        wants.extend(theirs.take(PUSH_JOINED_WANTS_MAX.saturating_sub(wants.len())));
         for push in &loser.record.sent {
             if !sent.iter().any(|it| (it.kind, it.at_ms) == (push.kind, push.at_ms)) {
                 sent.push(*push);
@@ -109,4 +108,11 @@ impl Copy {
         let is_shown = self.record.sent.iter().any(shows);
         !self.has(want) && (want.noted_ms < self.heard_ms || is_shown)
     }
+}
+
+#[test]
+fn a_stored_copy_of_the_second_format_is_read() {
+    let record = Record { quiet_ms: 7, planner: 8, ..Record::default() };
+    let copy = Copy { number: 3, written_ms: 4, token_ms: 5, heard_ms: 6, record };
+    assert_eq!(Copy::read(&[2, 3, 4, 5, 6, 0, 0, 0, 0, 0, 0, 0, 7, 8]), copy);
 }

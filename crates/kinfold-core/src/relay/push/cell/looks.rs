@@ -13,8 +13,10 @@ use crate::layout::Partition;
 use crate::relay::CELL_WAIT_MS;
 use crate::{PeerKey, Result};
 
-/// After a look has failed, the relay of each later site waits this much longer, so that two do not meet again.
+/// The relay of each later site needs this much more quiet, so that two do not meet again.
 const SITE_STEP_MS: u64 = 150;
+/// Each further look that fails doubles that step, until it is as long as a letter may take.
+const DOUBLINGS_MAX: u8 = 3;
 
 pub(super) struct Pending {
     look: Look,
@@ -237,6 +239,7 @@ impl Turn<'_> {
 
     fn finish(&mut self, look: Look) {
         let phone = look.phone;
+        self.shared.failures.remove(&phone);
         for note in &look.notes {
             if let Event::PassedOn { far, look } = note.event {
                 self.send(far, &Letter::Noted { phone, look });
@@ -258,7 +261,19 @@ impl Turn<'_> {
                 event: Event::Change(Change::Withdrawn(push.sent)),
             });
         }
-        self.plan.undo(look, at_ms + 1 + SITE_STEP_MS * self.own.site.index() as u64);
+        let failures = self.shared.failures.entry(phone).or_default();
+        *failures = failures.saturating_add(1);
+        let again_ms = self.quiet_ms(phone);
+        self.plan.undo(look, again_ms);
+    }
+
+    /// When the twins have been quiet about the phone for long enough that this relay may write, unless one speaks first.
+    ///
+    /// A join can undo a write, and each write makes the copies that are on their way old, which causes further joins.
+    /// So the letters end only while nobody writes.
+    pub(super) fn quiet_ms(&self, phone: PeerKey) -> u64 {
+        let doublings = self.shared.failures.get(&phone).map_or(0, |it| DOUBLINGS_MAX.min(it - 1));
+        self.now.monotonic_ms + (SITE_STEP_MS << doublings) * (1 + self.own.site.index() as u64)
     }
 
     fn take_pending(&mut self, phone: PeerKey) -> Option<Look> {

@@ -2,7 +2,7 @@
 //!
 //! Each twin keeps a copy of each record of its cell, and any of them may look at a phone as a lone relay does. But a look
 //! has its effects only once a twin holds the same copy: then the push leaves, and the notes count as stored. Otherwise
-//! the copies join, and the look is made again.
+//! the copies join, and the look is made again once the twins have fallen [quiet](Turn::quiet_ms).
 //!
 //! | File | Job |
 //! | --- | --- |
@@ -16,6 +16,8 @@
 mod claims;
 mod clock;
 mod copy;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) mod fuzzing;
 mod looks;
 #[cfg(test)]
 mod model;
@@ -61,6 +63,8 @@ pub(super) struct Shared {
     pending: BTreeMap<PeerKey, Pending>,
     /// When each of those is given up.
     patience: Timers<PeerKey>,
+    /// How many looks in a row have failed, for the phones whose last one has.
+    failures: BTreeMap<PeerKey, u8>,
     /// The phones whose looks wait until it meets a relay.
     stalled: BTreeSet<PeerKey>,
     /// The records that have gone to another cell, each with the first relay there that has taken it.
@@ -85,7 +89,7 @@ struct Turn<'a> {
 
 impl Shared {
     fn new(relay: &Mailboxes, (layout, own): (Arc<Layout>, &Post), plan: &Plan, now: Time) -> Self {
-        let (couriers, clock, claims, twins_blind_ms, pending, patience, stalled, handed) =
+        let (couriers, clock, claims, twins_blind_ms, pending, patience, failures, stalled, handed) =
             Default::default();
         let (restarted_at, is_first) = relay.start_of_memory(now);
         let (served, mut sight) = (relay.served_partitions(), Sight::default());
@@ -102,6 +106,7 @@ impl Shared {
             twins_blind_ms,
             pending,
             patience,
+            failures,
             stalled,
             handed,
             numbered: (own.site.index() as u64) << 62 | u64::from(plan.id) << 30,

@@ -105,12 +105,19 @@ impl Turn<'_> {
         }
         let own = self.shelf.copy(phone)?;
         let (before, print) = (own.print(), theirs.print());
-        *own = if replaces.contains(&before) { theirs } else { own.join(&theirs) };
+        let follows = replaces.contains(&before);
+        *own = if follows { theirs } else { own.join(&theirs) };
         let (after, copy) = (own.print(), Box::new(own.clone()));
         self.send(far, &Letter::Holds { phone, print, is_equal: after == print });
         if after != before {
-            self.plan.look_again(phone, self.now.monotonic_ms);
             self.fail(phone);
+        }
+        let quiet_ms = self.quiet_ms(phone);
+        // Only a conflict puts a look off, or a twin that writes often would starve it.
+        if !follows && before != print {
+            self.plan.put_off(phone, quiet_ms);
+        } else if after != before {
+            self.plan.look_again(phone, quiet_ms);
         }
         let letter = Letter::Copy { phone, replaces: vec![before, print], copy };
         if after != before && after != print {

@@ -1,6 +1,6 @@
 //! Two cells, given the notes that links and mailboxes would leave. Relay `3 * cell + site` is in that cell and site.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::*;
 use crate::crypto::SigningSecret;
@@ -17,6 +17,10 @@ struct Cells {
     skews_s: [i64; 6],
     /// The pairs between which nothing crosses.
     parted: BTreeSet<(usize, usize)>,
+    /// How long a trunk's frame takes, and those on their way: when each arrives, from whom and at whom.
+    delay_ms: u64,
+    frames: VecDeque<(u64, PeerKey, usize, Vec<u8>)>,
+    carried_bytes: usize,
     starts: u32,
     now_ms: u64,
     /// A phone whose record is in cell 0.
@@ -31,8 +35,20 @@ impl Cells {
             Arc::new(Layout::sign(1, Plan::in_turn(2, relays), PeerKey([9; 32]), &secret).unwrap());
         let phone = (0..).map(phone).find(|it| layout.cell_of(&it.0) == 0).unwrap();
         let (disks, nodes) = (0..6).map(|_| (MemoryDisk::default(), None)).unzip();
-        let (skews_s, parted) = Default::default();
-        let mut cells = Self { layout, disks, nodes, skews_s, parted, starts: 0, now_ms: 0, phone };
+        let (skews_s, parted, delay_ms, frames, carried_bytes, starts, now_ms) = Default::default();
+        let mut cells = Self {
+            layout,
+            disks,
+            nodes,
+            skews_s,
+            parted,
+            delay_ms,
+            frames,
+            carried_bytes,
+            starts,
+            now_ms,
+            phone,
+        };
         for relay in 0..6 {
             cells.start(relay);
             cells.node(relay).mailboxes().exempt_disk().unwrap();
@@ -137,7 +153,8 @@ impl Cells {
             let due_ms = self.nodes.iter().flatten().flat_map(|node| {
                 [node.next_timer(), node.mailboxes().waking.get().unwrap().next_ms()]
             });
-            let next_ms = if is_busy { 0 } else { due_ms.flatten().min().unwrap_or(u64::MAX) };
+            let due_ms = due_ms.flatten().chain(self.frames.front().map(|it| it.0));
+            let next_ms = if is_busy { 0 } else { due_ms.min().unwrap_or(u64::MAX) };
             self.now_ms = next_ms.clamp(self.now_ms + 1, start_ms + seconds * 1000);
         }
         pushes
@@ -162,7 +179,7 @@ impl Cells {
             );
         }
         let (for_twins, for_trunks) = (node.take_twin_outputs(), node.take_trunk_outputs());
-        let has_sent = !for_twins.is_empty() || !for_trunks.is_empty();
+        let mut has_sent = !for_twins.is_empty() || !for_trunks.is_empty();
         for output in for_twins {
             let (TwinOutput::Send(site, ..) | TwinOutput::Close(site, _)) = output;
             let twin = relay / 3 * 3 + site.index();
@@ -178,11 +195,17 @@ impl Cells {
         for output in for_trunks {
             match output {
                 TrunkOutput::Send(far, frame) => {
-                    self.node(far.0[0].into()).handle_trunk_frame(own.key, &frame)
+                    let at_ms = self.now_ms + self.delay_ms;
+                    self.frames.push_back((at_ms, own.key, far.0[0].into(), frame))
                 }
                 TrunkOutput::Close(far) => self.link(relay, far.0[0].into()),
             }
         }
+        while let Some((_, from, to, frame)) = self.frames.pop_front_if(|it| it.0 <= self.now_ms) {
+            self.node(to).handle_trunk_frame(from, &frame);
+            (has_sent, self.carried_bytes) = (true, self.carried_bytes + frame.len());
+        }
+        assert!(self.carried_bytes < 1 << 20, "the twins never stop sending");
         has_sent
     }
 }
@@ -280,6 +303,43 @@ fn a_cell_that_has_lost_all_memory_shows_questions_and_sends_no_silent_push_for_
     cells.ask(0, 1);
     assert_eq!(cells.reasons(HOUR_S), [QUESTION]);
     assert_eq!(cells.reasons(HOUR_S).first(), Some(&Agreement));
+}
+
+#[test]
+#[should_panic(expected = "no silent push has come")]
+fn known_issue_silent_pushes_go_on_after_two_twins_have_restarted_together() {
+    let mut cells = Cells::new();
+    cells.register(0, 1);
+    (0..2).for_each(|relay| cells.stop(relay));
+    (0..2).for_each(|relay| cells.start(relay));
+    cells.note(0, wanted(Need::Agreement));
+    assert!(cells.reasons(HOUR_S / 2).contains(&Agreement), "no silent push has come");
+}
+
+/// A join ends the wants from before the phone was heard, and each look that it fails would write them again.
+#[test]
+fn twins_whose_notes_conflict_stop_writing_and_show_a_later_question_once() {
+    for delay_ms in [0, 3, 40, 400] {
+        let mut cells = Cells::new();
+        cells.register(0, 1);
+        cells.ask(0, 1);
+        cells.pushes(1);
+        cells.delay_ms = delay_ms;
+        (0..2).for_each(|relay| cells.ask(relay, 2));
+        cells.now_ms += 1000;
+        cells.note(2, heard(cells.now_ms / 1000));
+        cells.ask(2, 3);
+        cells.pushes(60);
+        let records = |cells: &mut Cells| {
+            [0, 1, 2].map(|relay| cells.node(relay).mailboxes().push_records(None, 9).unwrap())
+        };
+        let settled = records(&mut cells);
+        cells.pushes(10);
+        assert!(records(&mut cells) == settled, "{delay_ms} ms apart, they are still writing");
+        assert!(settled.iter().all(|it| *it == settled[0]));
+        (0..3).for_each(|relay| cells.ask(relay, 4));
+        assert_eq!(cells.reasons(60), [QUESTION], "{delay_ms} ms apart");
+    }
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Relay {
         change(&mut slip);
         self.body = match slip.rules_out(&before) {
             None => self.body,
-            Some(RuledOut::All | RuledOut::Facts) => None,
+            Some(RuledOut::All | RuledOut::Facts | RuledOut::Lapsed(_)) => None,
             Some(RuledOut::Bodies(_)) => self.body.filter(|it| *it == Body::Sound),
         };
         (self.slip, self.copy) = (encode(&slip), self.copy.max(slip.bans()));

@@ -29,6 +29,8 @@ enum Change {
     LiftBan,
     StartAfresh,
     SetAside(u8),
+    MarkIdle(u8),
+    CallOff,
     Merge(usize),
     MergeAhead(usize),
     /// Its disk is put back to an earlier step.
@@ -50,6 +52,8 @@ fn change() -> impl Strategy<Value = Change> {
         1 => (0..3u8).prop_map(Change::Pass),
         2 => select(&[Change::Ban, Change::LiftBan, Change::StartAfresh][..]),
         1 => (0..2u8).prop_map(Change::SetAside),
+        6 => select(&[0, 0, 0, 1][..]).prop_map(Change::MarkIdle),
+        1 => Just(Change::CallOff),
         6 => (0..3usize).prop_map(Change::Merge),
         2 => (0..3usize).prop_map(Change::MergeAhead),
         1 => any::<usize>().prop_map(Change::PutBack),
@@ -69,7 +73,9 @@ fn slips() -> impl Strategy<Value = Vec<Slip>> {
                 Change::Witness { phone, dealt } => slip.gaps.witness(PeerKey([phone; 32]), dealt),
                 Change::Close => slip.gaps.close(),
                 Change::Attend(spells) => slip.breaks.attend(author, spells),
-                Change::Use(it) => slip.merge(Slip { device: Some(it), ..Slip::default() }),
+                Change::Use(it) => {
+                    slip.merge(Slip::of_founding(Some(it), None, None).with_lapse_of(&slip))
+                }
                 Change::List { version, has_moved } => {
                     let placing = Placing { version, mailboxes: Default::default() };
                     slip.listed = slip.listed.max(Some(Listed { placing, has_moved }));
@@ -82,6 +88,8 @@ fn slips() -> impl Strategy<Value = Vec<Slip>> {
                 Change::LiftBan => slip.lift_ban(author),
                 Change::StartAfresh => slip.start_afresh(author),
                 Change::SetAside(object) => slip.set_aside(([object; 8], 0), author),
+                Change::MarkIdle(goods) => slip.mark_idle([goods; 8], author),
+                Change::CallOff => slip.lapse.call_off(),
                 Change::Merge(from) => slip.merge(now[from].clone()),
                 Change::MergeAhead(from) => slip.merge(now[from].ahead_of_goods()),
                 Change::PutBack(step) => slip = all[step % all.len()].clone(),

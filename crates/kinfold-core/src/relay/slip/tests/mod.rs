@@ -5,6 +5,7 @@
 mod breaks;
 mod drops;
 mod gaps;
+mod lapses;
 mod merging;
 
 use std::fmt::Debug;

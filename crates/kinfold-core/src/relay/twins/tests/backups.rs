@@ -59,7 +59,7 @@ impl Trio {
         entries
     }
 
-    fn restore(&mut self, site: Site, entries: &[Entry]) -> Reply {
+    pub(super) fn restore(&mut self, site: Site, entries: &[Entry]) -> Reply {
         self.request(site, Request::Give(Source::Backup, entries.into())).1
     }
 

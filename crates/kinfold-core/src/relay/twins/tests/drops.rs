@@ -234,7 +234,7 @@ fn a_fork_without_its_body_goes_from_all_twins_and_lets_the_released_side_in() {
 }
 
 #[test]
-fn a_cell_that_is_nearly_full_trims_nothing_and_forgets_no_idle_mailbox() {
+fn a_cell_that_is_nearly_full_trims_nothing_and_forgets_no_mailbox_sooner() {
     let people = People::new(1);
     let limits = Limits { total_bytes_max: 3 * CHUNK_BYTES as u64, ..Limits::relay() };
     let mut trio = Trio::within([(); 3].map(|()| limits.clone()));
@@ -242,12 +242,12 @@ fn a_cell_that_is_nearly_full_trims_nothing_and_forgets_no_idle_mailbox() {
     let (goods, head) = chunks(&people, 2);
     let receipts = (0..5).map(|by| Message::Statement(people.receipt(by, 0, 1, &[head])));
     assert!(trio.upload(A, &people, goods.into_iter().chain(receipts)));
-    Site::ALL.into_iter().for_each(|site| trio.restart(site));
-    for _ in 0..3 {
-        trio.run(2_000);
-        trio.now_ms += 100 * 24 * 3_600_000;
-        let now = trio.now();
-        Site::ALL.into_iter().for_each(|site| trio.relay(site).mailboxes().sweep(now).unwrap());
+    trio.limits.iter_mut().for_each(|it| it.total_bytes_max = 2 * CHUNK_BYTES as u64);
+    for days in [9, 30, 50] {
+        trio.sleep(days);
+        assert_eq!(trio.certainties(), [Sure; 3]);
+        assert!(Site::ALL.into_iter().all(|site| trio.relay(site).mailboxes().is_cramped()));
+        trio.sweep_in_turn(&Site::ALL);
     }
     let now = trio.now();
     for site in Site::ALL {

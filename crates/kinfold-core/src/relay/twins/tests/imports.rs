@@ -8,12 +8,11 @@ use crate::Contact;
 use crate::backup::{Entry, Reply, Request, Source};
 use crate::crypto::Rng;
 use crate::import::OldStore;
-use crate::layout::OldRelay;
 use crate::proposal::Span;
 use crate::relay::forgetting::start_again;
 use crate::relay::mailbox::Replica;
 
-const OLD: [PeerKey; 2] = [PeerKey([0xa0; 32]), PeerKey([0xa1; 32])];
+pub(super) const OLD: [PeerKey; 2] = [PeerKey([0xa0; 32]), PeerKey([0xa1; 32])];
 
 /// A lone relay in site A, with the journal and these goods.
 fn old_relay(people: &People, goods: impl IntoIterator<Item = Message>) -> Trio {
@@ -29,15 +28,15 @@ fn old_relay(people: &People, goods: impl IntoIterator<Item = Message>) -> Trio 
 impl Trio {
     /// Signs the next layout, which names all of `OLD`.
     fn sign_awaiting(&mut self, awaited: &[PeerKey]) {
-        let imports = OLD.map(|key| OldRelay { key, is_awaited: awaited.contains(&key) }).into();
         let (last, secret) = (&self.layout, SigningSecret::from_bytes([9; 32]));
-        let plan = Plan { imports, ..last.plan().clone() };
+        let mut plan = last.awaiting(&OLD.into(), 0);
+        plan.imports.iter_mut().for_each(|it| it.is_awaited = awaited.contains(&it.key));
         self.layout =
             Layout::sign(last.number() + 1, plan, last.service(), &secret).unwrap().into();
     }
 
     /// The same, and all relays that run take it.
-    fn await_only(&mut self, awaited: &[PeerKey]) {
+    pub(super) fn await_only(&mut self, awaited: &[PeerKey]) {
         self.sign_awaiting(awaited);
         self.relays.iter().flatten().for_each(|relay| relay.adopt_layout(&self.layout));
         self.run(1);
@@ -51,7 +50,8 @@ impl Trio {
 
     fn pages_of(&mut self, (key, old): (PeerKey, &mut Trio), people: &People) -> Vec<Entry> {
         let (now, layout) = (old.now(), &*self.layout.clone());
-        let store = OldStore { mailboxes: old.relay(A).mailboxes(), key, layout, is_final: true };
+        let mailboxes = old.relay(A).mailboxes();
+        let store = OldStore { mailboxes, key, layout, is_final: true, is_last_word: true };
         let mut mailbox = store.open(people.id, now).unwrap();
         if let Reply::Held(mut held) = self.request(B, Request::Compare(vec![mailbox.tips()])).1 {
             mailbox.leave_out(held.remove(0)).unwrap();
@@ -89,6 +89,37 @@ fn guardians_who_spoke_while_an_old_relay_ran_do_not_vouch_for_its_lost_mailbox(
     assert_eq!(trio.gap_at(B, &people), Some(Gap::Lost));
     (0..3).for_each(|index| trio.witness(A, &people, index, Vec::new()));
     assert_eq!(trio.gap_at(B, &people), None);
+}
+
+#[test]
+fn a_mailbox_that_was_current_before_the_wait_stays_so_only_if_all_its_old_relays_vouch() {
+    for count in 0..=OLD.len() {
+        let (people, mut trio) = (People::new(1), Trio::new());
+        trio.found(&people);
+        assert_eq!(trio.gap_at(B, &people), None);
+        trio.await_only(&OLD);
+        for key in &OLD[..count] {
+            assert!(trio.import((*key, &mut old_relay(&people, [])), &people));
+        }
+        trio.await_only(&[]);
+        assert_eq!(trio.gap_at(B, &people).is_none(), count == OLD.len());
+    }
+}
+
+#[test]
+fn only_the_first_wait_of_a_service_that_has_lost_nothing_can_be_vouched_for() {
+    let (first, secret) = (Trio::new().layout, SigningSecret::from_bytes([9; 32]));
+    let next = |last: &Layout, plan| {
+        Layout::sign(last.number() + 1, plan, last.service(), &secret).unwrap()
+    };
+    let awaiting = |last: &Layout, key, run| next(last, last.awaiting(&[key].into(), run));
+    let mut renewed = first.plan().clone();
+    renewed.holdings.iter_mut().for_each(|it| it.generation = first.number() + 1);
+    let (waiting, renewed) = (awaiting(&first, OLD[0], 0), next(&first, renewed));
+    let can_vouch = |it: Layout| it.generation_of(&[0; 32]) == crate::layout::IMPORT_GENERATION;
+    assert!(can_vouch(awaiting(&waiting, OLD[0], 1)));
+    assert!(!can_vouch(awaiting(&waiting, OLD[1], 1)) && !can_vouch(awaiting(&renewed, OLD[0], 1)));
+    assert_ne!(waiting.claim_on(OLD[0]), awaiting(&first, OLD[0], 1).claim_on(OLD[0]));
 }
 
 #[test]

@@ -57,6 +57,33 @@ fn an_empty_disk_takes_the_places_of_hauled_bodies_and_notes_their_objects() {
 }
 
 #[test]
+fn a_twin_that_cannot_haul_stays_within_its_limit_and_takes_the_places_of_the_rest() {
+    let limits = Limits { total_bytes_max: 16 * CHUNK_BYTES as u64, ..Limits::relay() };
+    let (people, mut trio) = (People::new(1), Trio::within([(); 3].map(|()| limits.clone())));
+    trio.found(&people);
+    let [bucket, out_of_reach] = [(); 2].map(|()| MemoryBucket::default());
+    out_of_reach.state().is_down = true;
+    for (site, bucket) in [(A, &bucket), (B, &bucket), (C, &out_of_reach)] {
+        trio.bucket = Some(bucket.clone());
+        trio.restart(site);
+    }
+    trio.run(MOMENT_MS);
+    let (goods, head) = chunks(&people, 40);
+    let mut goods = goods.into_iter();
+    for _ in 0..5 {
+        // So it goes through the stores.
+        bucket.state().is_down = true;
+        assert!(trio.upload(A, &people, goods.by_ref().take(8)));
+        bucket.state().is_down = false;
+        trio.run(HAUL_MS);
+        let bytes = trio.relay(C).mailboxes().depot.held_bytes();
+        assert!(bytes <= limits.reserved_bytes_max(), "it has {bytes} bytes");
+    }
+    trio.run(4 * HAUL_MS);
+    assert_eq!((trio.synced_copies(&people, head), trio.certainties()), (3, [Sure; 3]));
+}
+
+#[test]
 fn a_warrant_does_not_ripen_while_a_twin_is_away() {
     let people = People::new(1);
     let (mut trio, bucket) = with_bucket(&people);

@@ -35,7 +35,7 @@ impl Trio {
         self.run(MOMENT_MS);
     }
 
-    fn gaps(&self, phone: Phone) -> OpenGaps {
+    pub(super) fn gaps(&self, phone: Phone) -> OpenGaps {
         let told =
             |it: &Message| if let Message::Refilling(gaps) = it { Some(*gaps) } else { None };
         self.phones[phone.0].heard.iter().rev().find_map(told).unwrap_or_default()

@@ -1,6 +1,6 @@
 //! Checking what the relays of cells say to phones against what their disks have synced.
 //!
-//! It sees only the phones' frames and the disks, and nothing that twins say or note.
+//! It sees only the phones' frames, where each is forwarded to, and the disks, and nothing that twins say or note.
 //!
 //! | A relay | Is wrong unless |
 //! | --- | --- |
@@ -20,7 +20,7 @@ use crate::journal::Journal;
 use crate::layout::{Custody, Layout, Partition, Post, Site, Stage};
 use crate::memory::MemoryDisk;
 use crate::wire::{Digest, Done, Gap, Message};
-use crate::{Depot, Hash, JournalId, LinkId, Output, StoreDepot};
+use crate::{Depot, Hash, JournalId, LinkId, Output, RelayNode, StoreDepot};
 
 /// The audit of one service.
 pub(in crate::testing::cluster) struct Audit {
@@ -43,7 +43,7 @@ pub struct Audited {
     pub shown: u64,
     /// Answers.
     pub answers: u64,
-    /// Those of a state between two syncs. They are checked against the later one.
+    /// Those of a state between two syncs. They are checked against the later one, on the relay that wrote them.
     pub answers_between_syncs: u64,
 }
 
@@ -64,6 +64,8 @@ struct Link {
     uploads: Vec<(u64, JournalId, ItemId)>,
     /// When each open question came.
     questions: BTreeMap<JournalId, VecDeque<Tick>>,
+    /// The relay whose mailbox answers them.
+    holders: BTreeMap<JournalId, HostId>,
     /// The journals whose next answer has admitted a `Lost` gap.
     admitted: BTreeSet<JournalId>,
 }
@@ -144,6 +146,17 @@ impl Audit {
         self.links.insert(key, link);
     }
 
+    /// Call it after each flush of a relay, before its outputs are checked.
+    pub fn note_legs(&mut self, relay: HostId, node: &RelayNode) {
+        let links = self.links.range_mut((relay, LinkId(0))..=(relay, LinkId(u64::MAX)));
+        for ((_, number), Link { questions, holders, .. }) in links {
+            holders.extend(questions.keys().filter_map(|id| {
+                let post = self.layout.relay_with(node.holder_of(*number, *id)?)?;
+                Some((*id, network::host_at(&post.address)?))
+            }));
+        }
+    }
+
     /// Checks one output of a relay's flush.
     pub fn check(&mut self, relay: HostId, output: &Output) -> Result<(), String> {
         let (key, frame) = match output {
@@ -198,7 +211,13 @@ impl Audit {
                     self.record(id).show_state(digest, now)?;
                     let asked = link.questions.get_mut(&id).and_then(VecDeque::pop_front);
                     let admits_loss = link.admitted.remove(&id);
-                    self.check_answer(relay, (id, digest), asked.unwrap_or(0), admits_loss)?;
+                    let holder = link.holders.get(&id).copied().unwrap_or(relay);
+                    self.check_answer(
+                        (relay, holder),
+                        (id, digest),
+                        asked.unwrap_or(0),
+                        admits_loss,
+                    )?;
                 }
                 Changed(digest) => self.record(id).show_state(digest, now)?,
                 Busy { .. } | Denied { .. } | Unadmitted { .. } => drop(link.questions.remove(&id)),
@@ -227,19 +246,23 @@ impl Audit {
 
     fn check_answer(
         &mut self,
-        relay: HostId,
+        (relay, holder): (HostId, HostId),
         (id, digest): (JournalId, Digest),
         asked: Tick,
         admits_loss: bool,
     ) -> Result<(), String> {
-        let own = Some(relay).filter(|it| self.custody(*it, id) == Custody::Held);
+        let held = Some(holder).filter(|it| self.custody(*it, id) == Custody::Held);
         let Some(Record { copies, filled, .. }) = self.journals.get(&id) else { return Ok(()) };
         self.counts.answers += 1;
-        self.counts.answers_between_syncs += u64::from(copies.state_of(digest).is_none());
-        let Some(state) = copies.state_of(digest).or(own.and_then(|it| copies.state_of_host(it)))
-        else {
+        let synced = copies.state_of(digest);
+        self.counts.answers_between_syncs += u64::from(synced.is_none());
+        let Some(state) = synced.or(held.and_then(|it| copies.state_of_host(it))) else {
             return Ok(());
         };
+        // A forwarded answer can outlive the disk that it came from, which then shows nothing of it.
+        if synced.is_none() && holder != relay && copies.has_lost_since(holder, asked) {
+            return Ok(());
+        }
         let is_owed = |(id, item): &(ItemId, &copies::Item)| {
             let is_excused = || admits_loss || filled.is_some() || !copies.is_anywhere(*id);
             item.told.is_some_and(|told| told < asked) && !(item.lost.is_some() && is_excused())

@@ -1,5 +1,8 @@
 //! What the disks of the cells that have had one journal have synced of it, and what they had before.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::{HostId, SITES, talk};
@@ -19,6 +22,9 @@ pub(super) type ItemId = usize;
 pub(super) struct Copies {
     id: JournalId,
     seen: BTreeMap<HostId, Seen>,
+    /// The mailboxes as they were before each loss. The same facts can be cut into other runs, and the same commit can
+    /// come with other closings, so these may hold an item that is seen only later.
+    former: BTreeMap<(HostId, Digest), Mailbox>,
     pub items: Vec<Item>,
     ids: BTreeMap<Hash, ItemId>,
     /// Each state that any of the disks has had.
@@ -36,7 +42,7 @@ pub(super) struct Item {
     pub told: Option<Tick>,
     /// When a disk that had it, or what has outlived it, was last found without.
     pub lost: Option<Tick>,
-    /// No disk had it when it was first seen, and so no earlier state has it.
+    /// No disk had it when it was first seen, or before any loss, and so no earlier state has it.
     was_new: bool,
 }
 
@@ -59,29 +65,38 @@ enum Absence {
     Outlived,
 }
 
-/// A disk's mailbox when it was last read.
+/// A disk that is being followed.
 #[derive(Default)]
 struct Seen {
     disk: MemoryDisk,
-    site: usize,
     /// Whether the layout counts on it. What any other disk drops is no loss, and excuses nothing.
     is_owing: bool,
     version: Option<u64>,
+    /// Its relay has started since the digest last changed. What a start drops shows only at the next sync, and twins
+    /// may have brought back the commits and facts by then.
+    has_started: bool,
+    /// When it was last found to have lost anything.
+    lost: Option<Tick>,
+    /// As it was last read.
+    mailbox: Mailbox,
+}
+
+/// What a disk held of the journal at one time.
+#[derive(Clone, Default)]
+struct Mailbox {
+    site: usize,
     rows: Snapshot,
     digest: Digest,
     /// Its commits and facts. Neither count falls unless something is lost.
     counts: [u64; 2],
-    /// Its relay has started since the digest last changed. What a start drops shows only at the next sync, and twins
-    /// may have brought back the commits and facts by then.
-    has_started: bool,
     state: State,
 }
 
 impl Copies {
     pub fn new(id: JournalId) -> Self {
-        let (seen, items, ids) = Default::default();
+        let (seen, former, items, ids) = Default::default();
         let states = BTreeMap::from([(Journal::empty(id).digest(), State::default())]);
-        Self { id, seen, items, ids, states }
+        Self { id, seen, former, items, ids, states }
     }
 
     /// Adds the disk of a relay in a site, unless it has that.
@@ -89,7 +104,7 @@ impl Copies {
         let absent = (0..self.items.len()).map(|item| (item, Absence::Lacked));
         self.seen.entry(host).or_insert_with(|| {
             let state = State { known: absent.len(), absent: absent.collect() };
-            Seen { disk, site, state, ..Seen::default() }
+            Seen { disk, mailbox: Mailbox { site, state, ..Mailbox::default() }, ..Seen::default() }
         });
     }
 
@@ -106,12 +121,17 @@ impl Copies {
         if item == new {
             let (sites, was_refused, told, lost) = Default::default();
             self.items.push(Item { bytes, sites, was_refused, told, lost, was_new: false });
-            for seen in self.seen.values_mut() {
-                seen.state.known += 1;
-                seen.look_for(self.id, (item, &mut self.items[item]));
-                self.states.insert(seen.digest, seen.state.clone());
-            }
-            self.items[item].was_new = self.items[item].sites.is_empty();
+            let mut look = |mailbox: &mut Mailbox, new: &mut Item| {
+                mailbox.state.known += 1;
+                mailbox.look_for(self.id, (item, new));
+                self.states.insert(mailbox.digest, mailbox.state.clone());
+            };
+            let new = &mut self.items[item];
+            self.former.values_mut().for_each(|mailbox| look(mailbox, new));
+            // What a lost mailbox would have refused excuses no relay that confirms it now.
+            new.was_refused = false;
+            self.seen.values_mut().for_each(|seen| look(&mut seen.mailbox, new));
+            new.was_new = new.sites.is_empty();
         }
         item
     }
@@ -124,39 +144,51 @@ impl Copies {
             return;
         }
         seen.has_started |= has_started;
-        seen.rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id))).without_rot();
-        let journal = open(&seen.rows, self.id).map_or(Journal::empty(self.id), |it| it.0);
+        let rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id))).without_rot();
+        let journal = open(&rows, self.id).map_or(Journal::empty(self.id), |it| it.0);
         let (digest, counts) = (journal.digest(), [journal.root.chain, journal.fact_count()]);
-        let has_shrunk = counts.iter().zip(seen.counts).any(|(now, before)| *now < before);
-        if std::mem::replace(&mut seen.digest, digest) == digest && !has_shrunk {
-            return;
+        let mailbox = &mut seen.mailbox;
+        let has_shrunk = counts.iter().zip(mailbox.counts).any(|(now, before)| *now < before);
+        if mailbox.digest == digest && !has_shrunk {
+            return mailbox.rows = rows;
         }
-        seen.counts = counts;
-        let absent = std::mem::take(&mut seen.state.absent);
+        let state = State { known: self.items.len(), absent: BTreeMap::new() };
+        let read = Mailbox { site: mailbox.site, rows, digest, counts, state };
+        let before = std::mem::replace(mailbox, read);
         let doubted = match std::mem::replace(&mut seen.has_started, has_started) || has_shrunk {
             true => Vec::from_iter(0..self.items.len()),
-            false => absent.keys().copied().collect(),
+            false => before.state.absent.keys().copied().collect(),
         };
+        let mut has_lost = has_shrunk;
         for item in doubted {
-            seen.look_for(self.id, (item, &mut self.items[item]));
+            mailbox.look_for(self.id, (item, &mut self.items[item]));
             if let (None, Some(_)) | (Some(Absence::Outlived), Some(Absence::Lacked)) =
-                (absent.get(&item), seen.state.absent.get(&item))
-                && seen.is_owing
+                (before.state.absent.get(&item), mailbox.state.absent.get(&item))
             {
-                self.items[item].lost = Some(now);
+                has_lost = true;
+                if seen.is_owing {
+                    self.items[item].lost = Some(now);
+                }
             }
         }
-        self.states.insert(digest, seen.state.clone());
+        self.states.insert(digest, mailbox.state.clone());
+        seen.lost = has_lost.then_some(now).or(seen.lost);
+        self.former.extend(has_lost.then_some(((host, before.digest), before)));
     }
 
     /// Whether a relay has yet to sync some item.
     pub fn is_behind(&self, host: HostId) -> bool {
-        self.seen.get(&host).is_some_and(|seen| !seen.state.absent.is_empty())
+        self.seen.get(&host).is_some_and(|seen| !seen.mailbox.state.absent.is_empty())
+    }
+
+    /// Whether a relay's disk has lost anything at or after `tick`.
+    pub fn has_lost_since(&self, host: HostId, tick: Tick) -> bool {
+        self.seen.get(&host).is_some_and(|seen| seen.lost >= Some(tick))
     }
 
     /// What a relay has synced.
     pub fn state_of_host(&self, host: HostId) -> Option<&State> {
-        self.seen.get(&host).map(|seen| &seen.state)
+        self.seen.get(&host).map(|seen| &seen.mailbox.state)
     }
 
     /// The state with this digest, if some disk has had it.
@@ -174,10 +206,10 @@ impl Copies {
     /// refuse it, as it does a liar's rival.
     pub fn is_safe(&self, item: ItemId) -> bool {
         let sites = &self.items[item].sites;
-        let counts = |seen: &Seen| match seen.state.absent.get(&item) {
+        let counts = |seen: &Seen| match seen.mailbox.state.absent.get(&item) {
             Some(Absence::Outlived) => true,
             Some(Absence::Refused) => !sites.is_empty(),
-            _ => sites.contains(&seen.site),
+            _ => sites.contains(&seen.mailbox.site),
         };
         (0..SITES).filter(|site| self.seen_in(*site).any(counts)).count() >= 2
     }
@@ -185,14 +217,16 @@ impl Copies {
     /// Whether any disk has `item` now, or what has outlived it.
     pub fn is_anywhere(&self, item: ItemId) -> bool {
         let is_outlived = |state: &State| state.absent.get(&item) == Some(&Absence::Outlived);
-        self.seen.values().any(|seen| seen.state.has(item) || is_outlived(&seen.state))
+        self.seen
+            .values()
+            .any(|seen| seen.mailbox.state.has(item) || is_outlived(&seen.mailbox.state))
     }
 
     /// Whether `item` is a receipt that a site would keep only in memory, until its facts come.
     pub fn is_early(&self, site: usize, item: ItemId) -> bool {
         self.seen_in(site).filter(|seen| seen.is_owing).any(|seen| {
-            let offer = || talk::offer(open(&seen.rows, self.id)?, &self.items[item].bytes);
-            !seen.state.has(item)
+            let offer = || talk::offer(open(&seen.mailbox.rows, self.id)?, &self.items[item].bytes);
+            !seen.mailbox.state.has(item)
                 && self.items[item].bytes.first() != Some(&Message::RUN)
                 && offer().is_some_and(|taken| !taken.early.is_empty() || taken.has_missed)
         })
@@ -206,11 +240,11 @@ impl Copies {
     }
 
     fn seen_in(&self, site: usize) -> impl Iterator<Item = &Seen> {
-        self.seen.values().filter(move |seen| seen.site == site)
+        self.seen.values().filter(move |seen| seen.mailbox.site == site)
     }
 }
 
-impl Seen {
+impl Mailbox {
     fn look_for(&mut self, journal: JournalId, (id, item): (ItemId, &mut Item)) {
         let taken = open(&self.rows, journal).map(|mailbox| talk::offer(mailbox, &item.bytes));
         let absence = match taken {

@@ -127,6 +127,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let (Some(audit), Some(relay)) = (&mut self.audit, &mut self.peers[id].relay) else {
             return;
         };
+        audit.note_legs(id, relay);
         for why in outputs.iter().filter_map(|output| audit.check(id, output).err()) {
             self.apps.broke(id, &Error::Invalid(why));
         }

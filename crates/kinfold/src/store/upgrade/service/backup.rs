@@ -41,6 +41,8 @@ pub(crate) struct OldBackup {
 pub(crate) struct OldPartition {
     pub number: usize,
     pub depot: PartitionDepot,
+    /// The sum of its heads' tags, which each commit changes.
+    pub tags: i128,
     pub push_records: Vec<(PeerKey, Vec<u8>)>,
     pub banned: Vec<JournalId>,
     pub admitted: Vec<JournalId>,
@@ -86,8 +88,8 @@ impl OldBackup {
             return (self.read_bytes == self.bytes).then_some(None).ok_or(Error::Invalid(goes_on));
         }
         let (number, depot) = (self.next, PartitionDepot::new(self.file.clone()));
-        let (push_records, banned, admitted) = Default::default();
-        let mut partition = OldPartition { number, depot, push_records, banned, admitted };
+        let (tags, push_records, banned, admitted) = Default::default();
+        let mut partition = OldPartition { number, depot, tags, push_records, banned, admitted };
         loop {
             let at = self.read_bytes;
             let damaged =
@@ -162,7 +164,8 @@ impl OldPartition {
                 let (id, number) = its_name.split_last_chunk()?;
                 self.depot.pages.insert((JournalId(name(id)?), *number), *page);
             }
-            (2, [_count, _tag, _held_bytes, (id, _), (_, slabs), (_, tail)]) => {
+            (2, [_count, (tag, _), _held_bytes, (id, _), (_, slabs), (_, tail)]) => {
+                self.tags += i128::from(i64::from_be_bytes((*tag).try_into().ok()?));
                 self.depot.heads.insert(JournalId(name(id)?), Head { slabs: *slabs, tail: *tail });
             }
             (4, [(phone, _), (record, _)]) => {

@@ -29,7 +29,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let lists = [record(4, &[&ID.0, b"push"]), record(5, &[&ID.0]), record(6, &[&ID.0])];
     let records = [&mailbox(pieces.into_iter())[..], &lists].concat();
     assert_eq!(read(&file(&records)), Ok(2));
-    let generations = b"number,generation\n0,3864527110236418011\n".into();
+    let generations = b"number,generation\n0,3864527110236418011,-7,broken\n".into();
     vec![file(&records), records.join(&END), pieces.join(&END), generations]
 }
 

@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | `backup.rs` | The file's records, and the rows of tables in them |
 //! | `partition.rs` | One partition's mailboxes, as a depot that is only read |
-//! | `generations.rs` | The generations, as `psql` prints them |
+//! | `claim.sql` | What the operator runs on each old cell |
+//! | `generations.rs` | What `psql` prints of that |
 
 mod backup;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -13,4 +14,4 @@ mod generations;
 mod partition;
 
 pub(crate) use self::backup::{OldBackup, OldPartition};
-pub(crate) use self::generations::Generations;
+pub(crate) use self::generations::{Generations, claim_sql};

@@ -1,13 +1,8 @@
 //! A compaction's spans in the small form in which a guardian's vault holds them during a vote (R13).
 
 use crate::ids::{decode, encode};
-use crate::limits::{COMPACTION_SPANS_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{COMPACTION_SPANS_MAX, PACKED_SPANS_BYTES_MAX, UNPACKED_SPANS_BYTES_MAX};
 use crate::proposal::{Compaction, Span};
-
-/// A device names no more spans than pack into this, so that a vote takes about 6 KB of a vault.
-const PACKED_BYTES_MAX: usize = 3500;
-/// No distance between two spans is encoded in more than ten times the bytes of their positions.
-const UNPACKED_BYTES_MAX: usize = 10 * STATEMENT_BYTES_MAX;
 
 impl Compaction {
     pub fn packed_spans(&self) -> Vec<u8> {
@@ -24,7 +19,8 @@ impl Compaction {
     /// Puts back the spans that [`Self::packed_spans`] gave.
     pub fn unpack_spans(&mut self, packed: &[u8]) -> Option<()> {
         let plain =
-            miniz_oxide::inflate::decompress_to_vec_with_limit(packed, UNPACKED_BYTES_MAX).ok()?;
+            miniz_oxide::inflate::decompress_to_vec_with_limit(packed, UNPACKED_SPANS_BYTES_MAX)
+                .ok()?;
         let columns: Vec<(Vec<u64>, Vec<u64>)> = decode(&plain)?;
         for ((_, spans), (gaps, counts)) in self.logs.iter_mut().zip(columns) {
             spans.clear();
@@ -39,13 +35,14 @@ impl Compaction {
     /// How many of its spans would fit a vault, if not all do.
     pub fn spans_that_fit(&self) -> Option<usize> {
         let bytes = self.packed_spans().len();
-        (bytes > PACKED_BYTES_MAX).then(|| self.span_count() * PACKED_BYTES_MAX / bytes * 15 / 16)
+        (bytes > PACKED_SPANS_BYTES_MAX)
+            .then(|| self.span_count() * PACKED_SPANS_BYTES_MAX / bytes * 15 / 16)
     }
 
     /// Whether it is so large that its device may have had more to name.
     pub fn is_crowded(&self) -> bool {
         self.span_count() >= COMPACTION_SPANS_MAX
-            || self.packed_spans().len() > PACKED_BYTES_MAX / 2
+            || self.packed_spans().len() > PACKED_SPANS_BYTES_MAX / 2
     }
 
     fn span_count(&self) -> usize {

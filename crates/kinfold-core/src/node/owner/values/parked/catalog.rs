@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::descent::Descent;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Segment, Spans};
+use crate::limits::DISMISSED_MAX;
 use crate::node::env::stretches::{Imprint, Sitting, Stretch};
-use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation};
+use crate::node::owner::values::body::{Dismissed, Envelope, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::entry_key;
 use crate::node::{Env, Owner};
@@ -229,11 +230,11 @@ impl Owner<'_> {
                 let Some(write) = write else { continue };
                 let save = Head { log: run.log, seq, fact };
                 if write.is_bound() && is_broken.is_none() {
-                    is_broken = Some(self.is_run_broken(journal, catalog, save)?);
+                    is_broken = Some(self.is_batch_broken(journal, catalog, save)?);
                 }
-                if !self.has_all_chunks(journal, catalog, (save, &write))?
-                    || (write.is_bound() && is_broken == Some(true))
-                {
+                let is_void = write.is_bound() && is_broken == Some(true);
+                is_broken.take_if(|_| write.end_of_batch(seq) == Some(seq));
+                if !self.has_all_chunks(journal, catalog, (save, &write))? || is_void {
                     catalog.retry = Some(catalog.progress(journal));
                     continue;
                 }

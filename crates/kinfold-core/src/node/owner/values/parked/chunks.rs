@@ -8,6 +8,7 @@ use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::proposal::Span;
+use crate::rows::missing;
 use crate::{Head, Lane, Result};
 
 /// The last fact of each run from a save back to its first chunk, or to a fact that is held.
@@ -33,13 +34,13 @@ impl Owner<'_> {
         save: Head,
     ) -> Result<bool> {
         match self.catalog(journal)? {
-            Some(catalog) => self.is_run_broken(journal, &catalog, save),
+            Some(catalog) => self.is_batch_broken(journal, &catalog, save),
             None => Ok(false),
         }
     }
 
     /// The same while the `catalog` may still be in the making.
-    pub(super) fn is_run_broken(
+    pub(super) fn is_batch_broken(
         &mut self,
         journal: &Journal,
         catalog: &Catalog,
@@ -51,12 +52,19 @@ impl Owner<'_> {
         let Some(Segment { run, index }) = self.parked_run(catalog, &save)? else {
             return Ok(false);
         };
-        for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
+        let body = run.bodies.get(save.seq.wrapping_sub(run.first) as usize).ok_or_else(missing)?;
+        let plain = self.open_body(journal, run.log, save.seq, body)?.unwrap_or_default();
+        let Some(last) = Mutation::checked(&plain).and_then(|it| it.end_of_batch(save.seq)) else {
+            return Ok(false);
+        };
+        for (at, (body, fact)) in run.bodies.iter().zip(index.ids).enumerate().rev() {
+            let seq = run.first + at as u64;
+            if seq > last {
+                continue;
+            }
             let plain = self.open_body(journal, run.log, seq, body)?.unwrap_or_default();
-            // A batch has its run to itself.
-            let Some(write) = Mutation::checked(&plain).filter(Mutation::is_of_batch) else {
-                break;
-            };
+            let write = Mutation::checked(&plain).filter(|it| it.end_of_batch(seq) == Some(last));
+            let Some(write) = write else { break };
             if !self.has_all_chunks(journal, catalog, (Head { seq, fact, ..save }, &write))? {
                 return Ok(true);
             }

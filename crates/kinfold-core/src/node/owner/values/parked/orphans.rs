@@ -15,7 +15,6 @@ use crate::journal::{Journal, Place, Spans};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::unsettled::turn;
-use crate::node::owner::values::writes::Write;
 use crate::proposal::Span;
 use crate::{Error, Event, Head, Key, LogId, Result, SaveState, Scope};
 
@@ -46,16 +45,16 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// The parked orphans of `key`, the latest first, given its `current` writes.
+    /// The parked orphans of `key`, the latest first. With a `scope`, only those that no write in it replaces.
     pub(in crate::node) fn parked_orphans(
         &mut self,
         journal: &Journal,
         key: &Key,
-        current: &[Write],
+        scope: Option<Scope>,
     ) -> Result<Vec<ParkedWrite>> {
         let mut orphans = Vec::new();
         if self.own_catalog(journal)?.is_some_and(|catalog| !catalog.is_cleared()) {
-            for write in self.unreplaced(journal, key, current)? {
+            for write in self.unreplaced(journal, key, scope)? {
                 let state = self.parked_state(journal, write.save.log)?;
                 orphans.extend((state == Some(SaveState::Orphaned)).then_some(write));
             }
@@ -69,7 +68,7 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
     ) -> Result<Dismissed> {
-        let orphans = self.parked_orphans(journal, key, &[])?;
+        let orphans = self.parked_orphans(journal, key, None)?;
         if orphans.is_empty() {
             return Ok(Vec::new());
         }
@@ -127,8 +126,7 @@ impl Owner<'_> {
         while found.len() < count
             && let Some(key) = keys.key(self, journal)?
         {
-            let current = self.current_writes(journal, &key, Scope::Latest)?;
-            let mut orphans = self.parked_orphans(journal, &key, &current)?;
+            let mut orphans = self.parked_orphans(journal, &key, Some(Scope::Latest))?;
             orphans.retain(|it| key != first || after.is_none_or(|after| *after < it.save));
             orphans.sort_by_key(|it| it.save);
             found.extend(
@@ -156,8 +154,7 @@ impl Owner<'_> {
         while found.len() < count
             && let Some(key) = keys.key(self, journal)?
         {
-            let current = self.current_writes(journal, &key, Scope::Latest)?;
-            let mut puts = self.unreplaced(journal, &key, &current)?;
+            let mut puts = self.unreplaced(journal, &key, Some(Scope::Latest))?;
             puts.retain(|write| write.bytes.is_some());
             found.extend((!puts.is_empty()).then_some((key, puts)));
             keys.skip();
@@ -174,8 +171,7 @@ impl Owner<'_> {
         if self.listed_catalog(journal)?.is_none() {
             return Ok(Vec::new());
         }
-        let current = self.current_writes(journal, key, Scope::Latest)?;
-        let mut deletes = self.unreplaced(journal, key, &current)?;
+        let mut deletes = self.unreplaced(journal, key, Some(Scope::Latest))?;
         deletes.retain(|write| write.bytes.is_none());
         Ok(deletes)
     }
@@ -189,7 +185,9 @@ impl Owner<'_> {
         let Some(catalog) = self.own_catalog(journal)? else { return Ok(None) };
         let plain = self.parked_plaintext(journal, save)?.unwrap_or_default();
         match Mutation::checked(&plain) {
-            Some(write) if write.is_bound() && self.is_run_broken(journal, &catalog, *save)? => {
+            Some(write)
+                if write.is_bound() && self.is_batch_broken(journal, &catalog, *save)? =>
+            {
                 Ok(None)
             }
             Some(write) if self.has_all_chunks(journal, &catalog, (*save, &write))? => {
@@ -254,18 +252,24 @@ impl Owner<'_> {
         Ok(Some(if is_orphaned { SaveState::Orphaned } else { SaveState::Pending }))
     }
 
-    /// The parked writes of `key` that neither another one nor a `current` write replaces, the latest first.
+    /// The parked writes of `key` that neither another one nor a write in `scope` replaces, the latest first.
     fn unreplaced(
         &mut self,
         journal: &Journal,
         key: &Key,
-        current: &[Write],
+        scope: Option<Scope>,
     ) -> Result<Vec<ParkedWrite>> {
         let (all, mut left) = (self.parked_writes(journal, key)?, Vec::new());
+        let mut others = Vec::new();
+        if let Some(scope) = scope.filter(|_| !all.is_empty()) {
+            // The lists of those that are replaced count too.
+            let newest = self.newest(journal, key)?;
+            others = self.last_writes(journal, key, newest, scope)?.0;
+        }
         for write in &all {
             let mut is_replaced =
                 self.any_replaces(journal, &all, (write.save, write.stretch()))?;
-            for other in current {
+            for other in &others {
                 is_replaced |= other.lists_hash(write.save.fact)
                     || other.dismisses(journal, &mut self.env.rows, &write.stretch())?;
             }
@@ -273,11 +277,6 @@ impl Owner<'_> {
         }
         left.sort_by_key(|write| Reverse((turn(write.save.log), write.saved_s, write.save)));
         Ok(left)
-    }
-
-    fn current_writes(&mut self, journal: &Journal, key: &Key, scope: Scope) -> Result<Vec<Write>> {
-        let newest = self.newest(journal, key)?;
-        Ok(self.current(journal, key, newest, scope)?.0)
     }
 
     /// Saves the marker for the parked writes of `log`, unless a later save serves as one.
@@ -314,8 +313,7 @@ impl Owner<'_> {
                 self.env.upkeep.unfinished.insert(journal.id);
                 return Ok(());
             }
-            let settled = self.current_writes(journal, key, Scope::Settled)?;
-            for write in self.unreplaced(journal, key, &settled)? {
+            for write in self.unreplaced(journal, key, Some(Scope::Settled))? {
                 if self.is_own_log(journal, write.save.log)? != Some(false) {
                     return Ok(());
                 }

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Lost;
 use crate::journal::{Cut, Journal, Place};
+use crate::limits::{DISMISSED_MAX, SITTINGS_MAX};
 use crate::node::Owner;
-use crate::node::env::stretches::{
-    Imprint, Keyed, SITTINGS_MAX, Stretch, Which, add, count_sittings,
-};
-use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Mutation};
+use crate::node::env::stretches::{Imprint, Keyed, Stretch, Which, add, count_sittings};
+use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::{Error, FactId, Head, Key, Lane, LogId, Result};
@@ -71,7 +70,7 @@ impl Owner<'_> {
         let left = gather(left, SITTINGS_MAX.saturating_sub(count_sittings(&seated)));
         let mut list = Dismissed::from_iter(left.into_iter().chain(seated).map(|it| it.0));
         // A joined stretch does not end an orphan on the phone that made it.
-        let parked = self.parked_orphans(journal, key, &[])?;
+        let parked = self.parked_orphans(journal, key, None)?;
         for last in held.map(|it| it.stretch(journal)).chain(parked.iter().map(|it| it.stretch())) {
             if logs.contains(&last.log)
                 && !list.iter().any(|it| !it.is_joined() && it.covers(&last))

@@ -1,0 +1,105 @@
+//! More questions than rounds can end in time.
+
+use super::*;
+use crate::limits::DOOR_QUESTIONS_MIN;
+use crate::sync::BUSY_MS;
+
+const QUARTER: usize = DOOR_QUESTIONS_MIN / 4;
+const WARDS: usize = 32;
+
+impl Trio {
+    /// Guardians dial A, and each asks about journals of its own, so many in all.
+    fn crowd(&mut self, questions: usize) -> Vec<Phone> {
+        let guardian = |_| {
+            let phone = self.dial(A, PeerKey(crate::Hash::of("phone", &self.phones.len()).0));
+            self.ask_about_wards(phone);
+            phone
+        };
+        (0..questions / WARDS).map(guardian).collect()
+    }
+
+    fn ask_about_wards(&mut self, phone: Phone) {
+        for ward in 0..WARDS {
+            let id = JournalId(crate::Hash::of("ward", &(phone.0, ward)).0);
+            self.say(phone, id, [question()]);
+        }
+    }
+
+    /// How many of its questions were refused at the door.
+    fn refusals(&self, phone: Phone) -> usize {
+        let heard = self.phones[phone.0].heard.iter();
+        heard.filter(|it| matches!(it, Message::Busy { retry_ms: BUSY_MS })).count()
+    }
+
+    fn count_refused(&self, crowd: &[Phone]) -> usize {
+        crowd.iter().map(|phone| self.refusals(*phone)).sum()
+    }
+}
+
+#[test]
+fn a_crowd_is_refused_before_any_round_while_saves_and_a_devices_question_go_on() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let rounds = trio.figures(A).counts.rounds;
+    [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
+    let crowd = trio.crowd(4 * QUARTER);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.figures(A).counts.rounds - rounds, 2 * QUARTER as u64);
+    assert_eq!(trio.count_refused(&crowd), 2 * QUARTER);
+    assert!(crowd.iter().all(|phone| [0, WARDS].contains(&trio.refusals(*phone))));
+
+    let saver = trio.give(A, &people, [save(&people, 0, None, 1).0]);
+    let asker = trio.ask(A, &people, device(&people, 0));
+    trio.run(MOMENT_MS);
+    trio.stalled.clear();
+    trio.run(MOMENT_MS);
+    assert!(trio.is_confirmed(saver) && trio.is_answered(asker));
+    assert!(crowd.iter().all(|it| trio.is_confirmed(*it) == (trio.refusals(*it) == 0)));
+}
+
+#[test]
+fn a_wake_that_has_begun_goes_ahead_of_those_that_have_not() {
+    let mut trio = Trio::new();
+    let begun = trio.crowd(WARDS)[0];
+    trio.run(MOMENT_MS);
+    [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
+    trio.crowd(2 * QUARTER);
+    trio.run(MOMENT_MS);
+    let new = trio.crowd(WARDS)[0];
+    trio.ask_about_wards(begun);
+    trio.run(MOMENT_MS);
+    assert_eq!([begun, new].map(|phone| trio.refusals(phone)), [0, WARDS]);
+}
+
+#[test]
+fn a_save_is_stored_and_reaches_the_twins_though_the_question_behind_it_is_refused() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
+    let greedy = trio.dial(A, guardian(&people, 0));
+    for number in 0..DOOR_QUESTIONS_MIN {
+        let phone = if number < 2 * QUARTER { greedy } else { trio.dial(A, guardian(&people, 1)) };
+        let goods = save(&people, 0, None, 2).0;
+        trio.say(phone, JournalId(crate::Hash::of("ward", &number).0), [goods, question()]);
+    }
+    trio.run(MOMENT_MS);
+    let (goods, head) = save(&people, 0, None, 1);
+    let phone = trio.give(A, &people, [goods, question()]);
+    trio.run(MOMENT_MS);
+    assert_eq!((trio.refusals(phone), trio.synced_copies(&people, head)), (1, 3));
+}
+
+#[test]
+fn the_door_widens_with_the_questions_that_pass_and_narrows_a_second_later() {
+    let mut trio = Trio::new();
+    let mut refused_of = |questions, pause_ms| {
+        let crowd = trio.crowd(questions);
+        trio.run(pause_ms);
+        trio.count_refused(&crowd)
+    };
+    for _ in 0..3 {
+        assert_eq!(refused_of(2 * QUARTER, MOMENT_MS), 0);
+    }
+    assert_eq!(refused_of(3 * QUARTER, 1_000 + MOMENT_MS), 0);
+    assert_eq!(refused_of(3 * QUARTER, MOMENT_MS), QUARTER);
+}

@@ -1,0 +1,3 @@
+#![no_main]
+
+kinfold_fuzz::fuzz!(kinfold_core::fuzzing::LETTERS);
