@@ -2,8 +2,8 @@
 """Runs the cases on the real programs: those of fixed bugs, and those of the known issues.
 
 A case exits with 0 if the right thing happens, with 1 if its bug shows, and with 2 if its set-up
-failed. Each fixed bug's case must pass. Some open bugs show only in most runs, so their verdicts
-fail nothing, but docs/known-issues.md must name exactly their cases.
+failed. Each fixed bug's case must pass. An open bug's case must come to a verdict, which may be
+either, since some show only in most runs. docs/known-issues.md must name exactly those cases.
 """
 
 import argparse
@@ -24,8 +24,10 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 FIXED = sorted(ROOT.glob("tools/cases/*/*-*"))
 OPEN = sorted(ROOT.glob("known-issues/cases/*/*-*"))
+BASH_SETUPS = [*ROOT.glob("known-issues/faults/*.bash"), *ROOT.glob("tools/cases/**/*.bash")]
+PYTHON_SETUPS = sorted(ROOT.glob("known-issues/faults/*.py"))
 FAILED = "FAILED"
-OPEN_VERDICTS = {0: "passed this time", 1: "failed as expected", None: "ran out of time"}
+OPEN_VERDICTS: dict[int | None, str] = {0: "passed this time", 1: "failed as expected"}
 # How long each case takes, so that the longest start first. A case that is not listed goes before those.
 TIMES = ROOT / "tools/cases/seconds.json"
 RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
@@ -54,29 +56,29 @@ def run(options: argparse.Namespace, case: Path) -> tuple[str, int]:
     else:
         command = [case, options.kinfold.resolve(), *(programs[it] for it in argument)]
         code, output = execute(options, command, variables)
-        verdict = judge(case, code)
+        verdict = judge(case, code, output)
     shown = output if options.verbose or verdict == FAILED else ""
     seconds = round(time.monotonic() - start)
     print(f"{shown}{verdict:20} {seconds:4} s  {case.stem}", flush=True)
     return verdict, seconds
 
 
-def judge(case: Path, code: int | None) -> str:
-    if case in OPEN:
-        return OPEN_VERDICTS.get(code, "could not be set up")
+def judge(case: Path, code: int | None, output: str) -> str:
     if code != 0 and os.geteuid() != 0 and needs_root(case):
         return "needs root"
-    return "passed" if code == 0 else FAILED
+    # Python also exits with 1 on an exception that nothing catches.
+    if case in OPEN and code in OPEN_VERDICTS and "Traceback (most recent" not in output:
+        return OPEN_VERDICTS[code]
+    return "passed" if case in FIXED and code == 0 else FAILED
 
 
 def needs_root(script: Path) -> bool:
     """Whether it, or a set-up that it names, makes a namespace."""
-    text, setups = (
-        script.read_text(),
-        [*ROOT.glob("known-issues/**/*.bash"), *ROOT.glob("tools/cases/**/*.bash")],
-    )
-    named = [it for it in setups if f"/{it.name}" in text and it != script]
-    return "unshare" in text or any(map(needs_root, named))
+    text = script.read_text()
+    sourced = [it for it in BASH_SETUPS if f"/{it.name}" in text and it != script]
+    imports = re.findall(r"^(?:from|import) (\w+)", text, re.MULTILINE)
+    imported = [it for it in PYTHON_SETUPS if it.stem in imports]
+    return "unshare" in text or any(map(needs_root, sourced + imported))
 
 
 def execute(

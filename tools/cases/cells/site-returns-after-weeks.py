@@ -14,12 +14,12 @@ from cell import (
     init,
     kill,
     log,
-    program_on,
     save,
     start,
     status,
     try_start,
 )
+from later import program_on
 from links import k, need, wake
 
 AWAKE = ("ann", "tablet", *GUARDIANS[:4])

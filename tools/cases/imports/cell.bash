@@ -1,6 +1,4 @@
 # A cell that imports the two relays of json.bash. `cell` starts it, and its relays are numbers 10 to 12.
-relay_up() { : >r$1/out; "${2:-$K}" relay --config "r$1/relay.toml" >r$1/out 2>>"r$1/log" & RPID[$1]=$!
-  for _ in $(seq 400); do [ -s r$1/out ] && return; sleep 0.05; done; cat r$1/log; exit 2; }
 relay_stop() { if jobs -rp | grep -qx "${RPID[$1]}"; then kill "${RPID[$1]}"; fi; wait "${RPID[$1]}"; } 2>/dev/null
 op() { "$K" service "$@" --config "$D/service.toml"; }
 whole() { for _ in $(seq 200); do [ "$(op status --json | jq -r '.cells["0"]')" = whole ] && return; sleep 0.1; done; op status; exit 2; }
