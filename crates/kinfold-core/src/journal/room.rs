@@ -41,6 +41,8 @@ pub(crate) struct Admission {
     pub allotted_room_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
+    /// The part of that which facts may use that only receipts wait for.
+    pub owed_bytes: u64,
     /// The part of that which orphans may use.
     pub orphan_bytes: u64,
     /// The size of a recovery's own room for saves.
@@ -112,6 +114,7 @@ impl Admission {
         writer_bytes: 0,
         allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
+        owed_bytes: u64::MAX,
         orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
         spare_bytes: 0,
@@ -159,7 +162,9 @@ impl Journal {
             && weight_bytes <= terms.reserve_bytes
             && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
         let is_needed = fits_reserve
-            && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?);
+            && ((terms.owed && weight_bytes <= terms.owed_bytes)
+                || may_be_below_awaited
+                || self.is_awaited(rows, run.log, run.first)?);
         let base_bytes = room.base_bytes.saturating_add(self.cost_bytes(weight_bytes));
         let fits_as_base = offer.is_new_base
             && offer.tenure.joined >= room.since

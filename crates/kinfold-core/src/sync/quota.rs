@@ -10,8 +10,8 @@
 //! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 //!
-//! A relay of a cell also holds what a thief has given its twins. So the bound on one journal is three times
-//! as high there, while the steps below it stay.
+//! A relay must pass on all that closings name, so it has a phone's reserve for those facts. Any others stop at one
+//! source's worth, or at three in a cell, whose relays hold what a thief has given each of them.
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
@@ -27,7 +27,7 @@ use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
-/// How many quotas the rows of all facts of one journal may take on a relay, besides one base.
+/// How many quotas a relay keeps for the rows of each source's facts of one journal, besides one base.
 const RELAY_QUOTAS: u64 = 12;
 /// More than a new device seat takes, which is the largest of the proposals that must not be kept out.
 const SMALL_PROPOSAL_BYTES_MAX: usize = 1 << 10;
@@ -123,7 +123,8 @@ impl<'a> Quota<'a> {
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
         let chain_bytes_max = limits.chain_bytes_max.saturating_mul(self.copies());
-        let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, chain_bytes_max));
+        let relay_left = |sources| self.relay_left(journal, rows, sources, chain_bytes_max);
+        let disk_bytes = disk_bytes.min(relay_left(SOURCES_MAX as u64));
         let reserve = |parts: u64| {
             left(
                 all(weight_bytes, allotted_bytes.min(allotted_row_bytes)) / parts,
@@ -144,6 +145,7 @@ impl<'a> Quota<'a> {
             allotted_room_bytes: left(allotted_bytes, allotted_row_bytes)
                 .min(total_room_bytes.min(disk_bytes)),
             reserve_bytes: reserve(1).min(disk_bytes),
+            owed_bytes: relay_left(self.copies()),
             orphan_bytes: if self.keeper == Keeper::Phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
@@ -168,7 +170,7 @@ impl<'a> Quota<'a> {
         // another for the next.
         let recoveries = journal.root.room.recoveries;
         self.total_left(rows, self.limits.reserved_bytes_max()) > 0
-            && self.relay_left(journal, rows, 0) > 0
+            && self.relay_left(journal, rows, SOURCES_MAX as u64, 0) > 0
             && self.is_chain_under(journal, rows, 4 * self.copies() + recoveries)
     }
 
@@ -211,16 +213,22 @@ impl<'a> Quota<'a> {
             < (self.limits.chain_bytes_max / 4).saturating_mul(quarters)
     }
 
-    /// What one journal may still take of a relay, if its chain counts for `chain_bytes_min` at least.
-    /// Whoever makes up an identity can recover it at will, so that must not raise this bound.
-    fn relay_left(&self, journal: &Journal, rows: &Rows, chain_bytes_min: u64) -> u64 {
+    /// What one journal may still take of a relay's room for that many `sources`, if its chain counts for
+    /// `chain_bytes_min` at least. Whoever makes up an identity can recover it at will, so that must not raise this bound.
+    fn relay_left(
+        &self,
+        journal: &Journal,
+        rows: &Rows,
+        sources: u64,
+        chain_bytes_min: u64,
+    ) -> u64 {
         if self.keeper == Keeper::Phone {
             return u64::MAX;
         }
         let chain_bytes_max = self.limits.chain_bytes_max.saturating_mul(self.copies());
         let fact_bytes_max = (Shares::of(self.limits).quota_bytes.saturating_mul(RELAY_QUOTAS))
             .saturating_add(STATEMENT_BYTES_MAX as u64)
-            .saturating_mul(self.copies());
+            .saturating_mul(sources);
         let size = journal.size(rows);
         let chain_bytes = size.chain_bytes.max(chain_bytes_min);
         let over_bytes = chain_bytes.saturating_sub(chain_bytes_max);

@@ -7,6 +7,7 @@ mod small;
 mod spare;
 mod split;
 mod stranded;
+mod thefts;
 mod together;
 
 use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};

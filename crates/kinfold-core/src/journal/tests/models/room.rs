@@ -38,10 +38,10 @@ enum Sender {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Phones,
+    /// A lone relay, to which guardians give.
+    Relay,
     /// The three relays of a cell.
     Twins,
-    /// The same with the bound of a lone relay.
-    TwinsWithoutRoom,
 }
 
 /// What the thief sends until no more of it is taken.
@@ -139,10 +139,20 @@ fn what_a_thief_gives_three_twins_stops_no_recovery_on_any() {
 }
 
 #[test]
-fn twins_with_the_bound_of_a_lone_relay_have_no_room_for_a_recovery() {
-    let theft = Theft { kind: Kind::TwinsWithoutRoom, ..theft(&[Add, Recover], BYTES) };
+fn a_relay_has_room_for_what_a_thief_has_given_each_guardian() {
+    let theft = Theft { kind: Kind::Relay, ..theft(&[Add, Recover], &[Junk::Saves]) };
+    assert_eq!(check(theft), Ok(()));
+}
+
+#[test]
+fn a_relay_with_room_for_one_source_stops_a_recovery() {
+    let trap = |terms: Admission| Admission {
+        reserve_bytes: terms.reserve_bytes.min(terms.owed_bytes),
+        ..terms
+    };
+    let theft = Theft { kind: Kind::Relay, trap, ..theft(&[Add, Recover], BYTES) };
     assert_eq!(check(Theft { sources: 1, ..theft }), Ok(()));
-    assert_eq!(check(Theft { sources: CELL_RELAYS, ..theft }), Err(RECOVERS));
+    assert_eq!(check(Theft { sources: CELL_RELAYS, ..theft }), Err(TAKES_OVER));
 }
 
 /// The limits of trust that docs/guarantees.md gives.
@@ -227,7 +237,8 @@ impl Model for Sources {
             let mut replica = self.stage.open(&start);
             let sender = match self.theft.kind {
                 Kind::Phones => [Sender::Guardian, Sender::Relay][passed % 2],
-                Kind::Twins | Kind::TwinsWithoutRoom => Sender::Twin,
+                Kind::Relay => Sender::Guardian,
+                Kind::Twins => Sender::Twin,
             };
             require(runs.iter().all(|run| self.offer(&mut replica, run, sender)), TAKES_OVER)?;
             next.push(state.after(format!("{} runs of a source", runs.len()), passed + 1, replica));
@@ -277,7 +288,7 @@ impl Sources {
         let quota = match self.theft.kind {
             Kind::Phones => Quota::of_phone(&self.limits, 0),
             Kind::Twins => Quota::of_relay_in_cell(&self.limits, 0),
-            Kind::TwinsWithoutRoom => Quota::of_relay(&self.limits, 0),
+            Kind::Relay => Quota::of_relay(&self.limits, 0),
         };
         let terms = Admission { from, ..quota.fact_terms(&replica.journal, &replica.rows) };
         let verdict = replica.take(run, (self.theft.trap)(terms));
