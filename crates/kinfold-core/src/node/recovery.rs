@@ -42,14 +42,12 @@ impl Node {
 
     /// Asks to become the identity's only device. Each guardian must be handed the request.
     pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
+        Self::check_mailboxes(&link.mailboxes)?;
         if let Some(seat) = self.env.requested_seat(link.journal) {
             // The phone may have been in other hands since it last asked.
             self.with(link.journal, |node, journal| {
                 node.owner().note_awaited_again(journal, seat)
             })?;
-        }
-        Self::check_mailboxes(&link.mailboxes)?;
-        if self.env.vault.own().request_for(link.journal).is_some() {
             self.net.learn_mailboxes(&mut self.env, link.journal, (&link.mailboxes, &link.home))?;
         }
         let open = self.env.vault.own().open.first().map(|operation| operation.id);
@@ -74,10 +72,7 @@ impl Node {
         if self.env.vault.record(link.journal).is_ok() {
             let phone = PeerKey(self.env.vault.phone().public());
             self.with(link.journal, |_, journal| {
-                match journal.epoch.generation >= link.generation {
-                    true => check_not_holder(&journal.epoch, phone).map_err(Error::Refused),
-                    false => Ok(()),
-                }
+                check_may_win(&journal.epoch, link, phone).map_err(Error::Refused)
             })?;
         }
         // A device that lost only its data folder gets everything back without a recovery.
@@ -97,10 +92,12 @@ impl Node {
             &link.card_key,
         )?;
         self.net.learn_mailboxes(&mut self.env, link.journal, (&link.mailboxes, &link.home))?;
-        self.env.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.env.vault.secret(seat.key)?);
         self.env.vault.record_mut(link.journal)?.ask_to_recover();
+        // This ends the operations of any identity that the phone had, so it comes before the new one.
+        self.become_own(link.journal)?;
+        self.env.refuse_all("a newer request replaced it");
         let intent = Intent::Recover {
             request: request.clone(),
             threshold: link.threshold,
@@ -170,6 +167,21 @@ impl Env {
     /// The seat that this phone's open request asks for in journal `id`.
     pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
         self.vault.own().request_for(id).map(|request| request.seat.key)
+    }
+}
+
+/// Says why `epoch` already shows that no request of `phone` with `link` can win.
+fn check_may_win(epoch: &Epoch, link: &RecoveryLink, phone: PeerKey) -> Result<(), String> {
+    if epoch.generation >= link.generation {
+        check_not_holder(epoch, phone)?;
+    }
+    match epoch.generation > link.generation {
+        true => {
+            Err("that link is from before a recovery or a guardian change: ask a guardian for a \
+                     fresh one"
+                .into())
+        }
+        false => Ok(()),
     }
 }
 

@@ -207,7 +207,12 @@ impl Node {
         let old = self.env.own()?;
         self.seal_own()?;
         self.env.refuse_all(why);
-        self.env.vault.record_mut(old)?.abandon();
+        let record = self.env.vault.record_mut(old)?;
+        let has_given_key = record.founding.is_none() && !record.seats.is_empty();
+        record.abandon();
+        if has_given_key {
+            self.env.disown_erased_keys(old)?;
+        }
         (self.state.reader, self.state.indexing) = Default::default();
         self.env.vault.own_mut().journal = None;
         self.env.emit(crate::Event::Changed(None));

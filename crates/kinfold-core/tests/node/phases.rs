@@ -1,5 +1,6 @@
 //! From every phase a phone can finish or give up, and it keeps the seats that it holds for others.
 
+mod orders;
 mod overtaken;
 mod walks;
 

@@ -4,11 +4,10 @@
 //! noted: it may have slept through any number of guardian changes.
 
 use crate::journal::{Journal, Kept};
-use crate::limits::{GRACE_S, REVOKING_DAYS};
+use crate::limits::GRACE_S;
+use crate::node::Guardian;
 use crate::node::env::heard::Want;
 use crate::node::env::record::{Notice, Record};
-use crate::node::env::timers::Timer;
-use crate::node::{DAY_S, Guardian};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Seat;
 use crate::{Error, JournalId, Result, Role};
@@ -56,16 +55,16 @@ impl Guardian<'_> {
         if self.env.vault.record(journal.id)?.has_left() || !self.wait_to_be_free(journal)? {
             return Ok(());
         }
-        let until_s = self.env.end_of_wait(u64::from(REVOKING_DAYS) * DAY_S);
+        if self.env.own_journal() == Some(journal.id) && !self.has_had_seat(journal)? {
+            self.forget_notes()?;
+        }
         let record = self.env.vault.record_mut(journal.id)?;
-        let has_accepted =
-            record.unseated.is_some() && record.invited.is_none_or(|it| it.0 == Role::Guardian);
+        let has_accepted = record.unseated.is_some();
         record.be_relieved();
         if record.role != Role::Device {
             // A change that has yet to leave the owner's phone may name it.
             if has_accepted {
-                record.refuse_changes_until(until_s);
-                self.env.arm(Timer::Search, 0);
+                self.env.disown_erased_keys(journal.id)?;
             }
             if journal.root.number != 0 {
                 self.keep_only_commits(journal)?;
@@ -77,6 +76,24 @@ impl Guardian<'_> {
             self.env.due.extend(self.env.journals());
         }
         self.heard.want(self.env, Want::ReviewAccess);
+        Ok(())
+    }
+
+    fn has_had_seat(&mut self, journal: &Journal) -> Result<bool> {
+        for key in self.env.vault.record(journal.id)?.keys() {
+            if journal.was_seated(&mut self.env.rows, *key)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A phone that leaves its own journal revokes the seats that it has noted there. If it never had a
+    /// seat, the notes are those of an earlier identity, and nobody has removed it.
+    fn forget_notes(&mut self) -> Result<()> {
+        for id in self.env.journals() {
+            self.env.vault.record_mut(id)?.write_note(None);
+        }
         Ok(())
     }
 

@@ -4,16 +4,16 @@
 //! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
 //! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
 //!
-//! A newcomer that has resigned and left does the same for the open changes of that journal.
+//! A phone that has erased the key of a seat which it may still get does the same, in that journal.
 
 use super::Net;
-use crate::limits::SEATINGS_MAX;
-use crate::node::Env;
+use crate::limits::{REVOKING_DAYS, SEATINGS_MAX};
 use crate::node::env::timers::Timer;
+use crate::node::{DAY_S, Env};
 use crate::statement::Statement;
 use crate::sync::{PAGE_JOURNALS, disowning};
 use crate::wire::{Message, Seating};
-use crate::{JournalId, LinkId};
+use crate::{JournalId, LinkId, Result};
 
 /// The wait before a phone asks again in one wake. It grows by half each time.
 const SEARCH_AGAIN_MS: u64 = 1_000;
@@ -21,12 +21,20 @@ const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
 
 impl Env {
     pub(in crate::node) fn is_searching(&self) -> bool {
-        self.vault.is_searching() || self.refused_journals().next().is_some()
+        self.vault.is_searching() || self.disowned_journals().next().is_some()
     }
 
-    fn refused_journals(&self) -> impl Iterator<Item = JournalId> {
+    /// The phone has erased a key that the owner of journal `id` may yet seat, so it tells her if she does.
+    pub(in crate::node) fn disown_erased_keys(&mut self, id: JournalId) -> Result<()> {
+        let until_s = self.end_of_wait(u64::from(REVOKING_DAYS) * DAY_S);
+        self.vault.record_mut(id)?.disown_until(until_s);
+        self.arm(Timer::Search, 0);
+        Ok(())
+    }
+
+    fn disowned_journals(&self) -> impl Iterator<Item = JournalId> {
         let records = self.vault.records().iter();
-        records.filter(|(_, it)| it.refuses_changes(self.steady_s())).map(|(id, _)| *id)
+        records.filter(|(_, it)| it.disowns(self.steady_s())).map(|(id, _)| *id)
     }
 }
 
@@ -40,7 +48,8 @@ impl Net {
         for link in self.links.keys().copied().collect::<Vec<_>>() {
             self.seek(env, link, JournalId::default());
         }
-        let mut relays = Vec::from_iter(env.refused_journals().flat_map(|it| env.mailboxes_of(it)));
+        let mut relays =
+            Vec::from_iter(env.disowned_journals().flat_map(|it| env.mailboxes_of(it)));
         if !relays.is_empty() {
             env.vault.keep_clock();
         }
@@ -89,8 +98,8 @@ impl Net {
         version: u64,
     ) {
         let record = env.vault.records().get(&seating.journal);
-        let is_sought = env.vault.is_searching()
-            || seating.change.is_some() && env.refused_journals().any(|it| it == seating.journal);
+        let is_sought =
+            env.vault.is_searching() || env.disowned_journals().any(|it| it == seating.journal);
         if is_sought && record.is_none_or(|it| !it.seats.contains(&seating.seat)) {
             let statement = Statement { version, ..disowning(seating) };
             let statement = statement.sign(seating.journal, env.vault.phone());

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;
 use proptest::sample::select;
+use proptest::strategy::Strategy;
 use proptest::test_runner::{self, RngAlgorithm, TestRng, TestRunner};
 
 use self::Step::*;
@@ -281,14 +282,14 @@ fn seat(world: &mut World) -> Option<Role> {
 }
 
 /// The five guardians, and the phone in `role`.
-fn set_holders(world: &World, role: Option<Role>) -> Operation {
+pub fn set_holders(world: &World, role: Option<Role>) -> Operation {
     let phone = |wanted| Vec::from_iter((role == Some(wanted)).then_some(world.peers[NEW].key));
     let guardians = [&GUARDIANS.map(|it| world.peers[it].key)[..], &phone(Role::Guardian)].concat();
     let threshold = guardians.len() as u8 / 2 + 1;
     Operation::SetHolders(Holders { guardians, friends: phone(Role::Friend), threshold, wait_s: 0 })
 }
 
-fn cancel_all(world: &mut World, phone: usize) {
+pub fn cancel_all(world: &mut World, phone: usize) {
     for (id, _) in world.call(phone, |node| Ok(node.operations())).unwrap() {
         _ = world.call(phone, |node| node.cancel(id));
     }
@@ -334,9 +335,8 @@ fn a_guardian_that_accepts_again_and_resigns_is_not_said_to_have_lost_its_key() 
     assert!(why.contains("resigned"), "{why}");
 }
 
-/// `WALKS` and `WALKS_SEED` (0 to 255) make it search further.
-#[test]
-fn every_walk_has_a_way_out() {
+/// Takes the same `walks` each time. `WALKS` and `WALKS_SEED` (0 to 255) make it search further.
+pub fn search<Walks: Strategy>(walks: &Walks, walk: impl Fn(Walks::Value)) {
     let env = |name| std::env::var(name).ok().and_then(|it| it.parse::<u32>().ok());
     let config = test_runner::Config {
         cases: env("WALKS").unwrap_or(40),
@@ -345,14 +345,21 @@ fn every_walk_has_a_way_out() {
     };
     let seed = [env("WALKS_SEED").unwrap_or(0) as u8; 32];
     let rng = TestRng::from_seed(RngAlgorithm::ChaCha, &seed);
-    let walks = (proptest::collection::vec(select(STEPS), 1..14), select(EXITS));
-    let phases = RefCell::new(BTreeSet::new());
-    let found = TestRunner::new_with_rng(config, rng).run(&walks, |(steps, exit)| {
-        let seen = walk(&steps, exit);
-        phases.borrow_mut().extend(seen);
+    let found = TestRunner::new_with_rng(config, rng).run(walks, |it| {
+        walk(it);
         Ok(())
     });
     found.unwrap_or_else(|trap| panic!("{trap}"));
+}
+
+#[test]
+fn every_walk_has_a_way_out() {
+    let walks = (proptest::collection::vec(select(STEPS), 1..14), select(EXITS));
+    let phases = RefCell::new(BTreeSet::new());
+    search(&walks, |(steps, exit)| {
+        let seen = walk(&steps, exit);
+        phases.borrow_mut().extend(seen);
+    });
     let mut phases = phases.into_inner();
     phases
         .extend(walk(&[Join(Role::Device), Toggle, Wipe, Toggle, DeleteIdentity], Exit::StartOver));

@@ -17,7 +17,7 @@ impl From<bool> for Mark {
     }
 }
 
-/// Two flags in one byte, of which releases up to 0.9.0 wrote only the first.
+/// Flags in one byte, of which releases up to 0.9.0 wrote only the first.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
 pub(in crate::node) struct Flags(u8);
@@ -27,13 +27,22 @@ impl Flags {
     pub(super) const RETIRED: u8 = 1;
     /// As a guardian, it has seen an epoch in which every device reads lists (R5).
     const LISTS_BEGUN: u8 = 2;
+    /// It showed its data until it asked to recover.
+    pub(super) const WAS_READY: u8 = 4;
 
     pub fn retired_if(is_retired: bool) -> Self {
         Self(if is_retired { Self::RETIRED } else { 0 })
     }
 
-    pub(super) fn clear(&mut self, flag: u8) {
+    pub(super) fn set(&mut self, flag: u8) {
+        self.0 |= flag;
+    }
+
+    /// Returns whether it was set.
+    pub(super) fn clear(&mut self, flag: u8) -> bool {
+        let was_set = self.0 & flag != 0;
         self.0 &= !flag;
+        was_set
     }
 }
 
@@ -44,7 +53,7 @@ impl Record {
     }
 
     pub fn see_lists_begin(&mut self) {
-        self.0.flags.0 |= Flags::LISTS_BEGUN;
+        self.0.flags.set(Flags::LISTS_BEGUN);
     }
 
     /// Whether the data folder holds less than this record says. That goes on during a repair.
@@ -97,7 +106,8 @@ impl Record {
 
     /// Notes that it is out of the roster, and has no more to do with the journal.
     pub fn retire(&mut self) {
-        self.0.flags.0 |= Flags::RETIRED;
+        self.0.flags.set(Flags::RETIRED);
+        self.0.flags.clear(Flags::WAS_READY);
         (self.0.seats, self.0.revoked) = (Vec::new(), Vec::new());
         if self.is_stale() {
             self.0.recall = Recall::StaleAndLeft;
@@ -108,20 +118,23 @@ impl Record {
     pub fn be_relieved(&mut self) {
         self.retire();
         (self.0.unseated, self.0.contacts) = (None, Vec::new());
+        let disowns_until_s = self.guardian.free_at_s.filter(|_| self.role == Role::Device);
         self.0.guardian = GuardianRecord::default();
+        self.0.guardian.0.free_at_s = disowns_until_s;
         if self.role != Role::Device {
             // Only the commits stay, so this phone can no longer show the view that it showed.
             self.fall_behind();
         }
     }
 
-    /// It has let go after it had accepted a guardian's seat, which a change can use until `until_s`.
-    pub fn refuse_changes_until(&mut self, until_s: u64) {
+    /// It has erased a key that it had given out, which the owner can use until `until_s`.
+    pub fn disown_until(&mut self, until_s: u64) {
         self.0.guardian.0.free_at_s = Some(until_s);
     }
 
-    pub fn refuses_changes(&self, now_s: u64) -> bool {
-        self.has_let_go() && self.guardian.free_at_s > Some(now_s)
+    /// Whether it looks for seats with such keys. It goes on while it tries to be a device.
+    pub fn disowns(&self, now_s: u64) -> bool {
+        !self.is_holder() && self.guardian.free_at_s > Some(now_s)
     }
 
     /// The identity is no longer this phone's own.

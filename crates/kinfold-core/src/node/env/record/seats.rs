@@ -63,7 +63,9 @@ impl Record {
         let notice = self.guardian.notice.filter(|_| role == Role::Friend && !self.has_left());
         if self.has_left() {
             self.0.flags.clear(Flags::RETIRED);
-            (self.0.role, self.0.guardian.0.free_at_s) = (role, None);
+            self.0.role = role;
+            // A holder disowns its erased keys as part of its duties.
+            self.0.guardian.0.free_at_s.take_if(|_| role != Role::Device);
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
             let DeviceFields { needs_base, written, orphaned, unsure, .. } =
                 std::mem::take(&mut self.0.device.0);
@@ -76,8 +78,12 @@ impl Record {
         self.0.guardian.0.notice = notice.map(|_| Notice::StaysAsFriend);
     }
 
-    pub fn stop_awaiting_seat(&mut self) {
-        self.0.unseated = None;
+    /// Its request to recover is refused, so it goes back to the seat that it had `awaited` before.
+    /// With no seat to come, a removed device shows its data again.
+    pub fn give_up_request(&mut self, awaited: Option<SeatKey>, is_seated: bool) {
+        self.0.unseated = awaited;
+        let was_ready = self.0.flags.clear(Flags::WAS_READY);
+        self.0.device.0.ready |= was_ready && awaited.is_none() && !is_seated;
     }
 
     /// The seat that it awaits answers an invitation that was made with this `chain` of commits.
@@ -91,7 +97,9 @@ impl Record {
     }
 
     pub fn ask_to_recover(&mut self) {
-        self.0.device.0.ready = false;
+        if std::mem::take(&mut self.0.device.0.ready) {
+            self.0.flags.set(Flags::WAS_READY);
+        }
         // A seat in the genesis, which an invitation may yet bring, can have no base.
         self.0.device.0.needs_base |= self.invited.is_none();
     }
@@ -121,6 +129,7 @@ impl Record {
         let it = &mut self.0;
         it.lost.extend(it.seats.drain(..).chain(it.founding.take()));
         (it.unseated, it.recall) = (None, Recall::Stale);
+        it.flags.clear(Flags::WAS_READY);
         it.guardian.lose_seats();
         it.device.0 = DeviceFields { needs_base: true, ..DeviceFields::default() };
     }
@@ -131,7 +140,7 @@ impl Record {
         (self.0.recall, self.0.chain) = (Recall::Stale, chain);
     }
 
-    /// A newer key has taken the place of `seat`.
+    /// A newer key has taken the place of `seat`, or no roster will ever name it.
     pub fn erase_seat(&mut self, seat: SeatKey) {
         self.0.seats.retain(|kept| *kept != seat);
     }
@@ -152,7 +161,7 @@ impl Record {
 
 /// The note of a holder's seats in its own journal, and the revocations that it carries.
 impl Record {
-    /// It has written the note with this `digest`, or deleted it.
+    /// It has written the note with this `digest`, or has none in its own journal.
     pub fn write_note(&mut self, digest: Option<u64>) {
         self.0.noted = digest;
     }

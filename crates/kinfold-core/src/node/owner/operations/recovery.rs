@@ -5,7 +5,7 @@ use crate::node::Owner;
 use crate::node::env::record::OpenOperation;
 use crate::node::seats::check_not_holder;
 use crate::roster::Device;
-use crate::{OperationState, Request, Result};
+use crate::{OperationId, OperationState, Request, Result};
 
 impl Owner<'_> {
     pub(super) fn advance_recovery(
@@ -29,14 +29,10 @@ impl Owner<'_> {
                 (true, journal.epoch_at(&mut self.env.rows, joined - 1)?.generation);
         }
         if epoch.generation == generation {
-            let state = match check_not_holder(epoch, request.seat.phone()) {
-                Ok(()) => OperationState::Proposed(epoch.state),
-                Err(why) => {
-                    self.env.vault.record_mut(journal.id)?.stop_awaiting_seat();
-                    OperationState::Refused(why)
-                }
-            };
-            self.env.set_state(id, state);
+            if let Err(why) = check_not_holder(epoch, request.seat.phone()) {
+                return self.refuse_request(journal, id, request, why);
+            }
+            self.env.set_state(id, OperationState::Proposed(epoch.state));
             return Ok(());
         }
         // The epoch in which the request's generation ended.
@@ -64,8 +60,32 @@ impl Owner<'_> {
         } else {
             "the genesis".into()
         };
-        self.env.vault.record_mut(journal.id)?.stop_awaiting_seat();
-        self.env.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
+        self.refuse_request(journal, id, request, format!("it lost to {winner}"))
+    }
+
+    /// Ends a request that can never win, and takes back what asking had changed. A key that the phone
+    /// had given out before, in an acceptance or a cancelled request, may still be seated.
+    fn refuse_request(
+        &mut self,
+        journal: &Journal,
+        id: OperationId,
+        request: &Request,
+        why: String,
+    ) -> Result<()> {
+        let mut awaited = None;
+        for seat in self.env.vault.record(journal.id)?.seats.clone() {
+            match journal.was_seated(&mut self.env.rows, seat)? {
+                // Whatever it had given out before that seat has been used or passed over.
+                true => awaited = None,
+                false if seat == request.seat.key => {
+                    self.env.vault.record_mut(journal.id)?.erase_seat(seat)
+                }
+                false => awaited = Some(seat),
+            }
+        }
+        let is_seated = self.env.device(journal).is_some();
+        self.env.vault.record_mut(journal.id)?.give_up_request(awaited, is_seated);
+        self.env.set_state(id, OperationState::Refused(why));
         Ok(())
     }
 }
