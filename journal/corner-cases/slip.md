@@ -76,7 +76,7 @@ that come with it, and drops the same. It then takes no goods from a twin whose 
 | Number | Raised when | What goes |
 | --- | --- | --- |
 | Bans | The operator [bans](../../docs/relays.md#passes-and-bans) the journal, or lifts that | All but the slip |
-| Fresh starts | The mailbox holds a fork without its body (R17), or has no room for the commit that would erase its facts (R18) | The facts and receipts. Members give them again. |
+| Fresh starts | The mailbox holds a fork without its body (R17), or has checked the commits that end its identity, and has no room for them (R18) | The facts and receipts. Members give them again. |
 | Lost bodies | An [object](../../docs/protocol/objects.md) is lost, and the author of a pending value in it has no copy either | The pending facts whose bodies each twin has in that object. They wait aside until it is back. A twin that has them elsewhere keeps them, and gives them to the others. |
 
 `ban` gives its order to a relay of the journal's cell. The order is obeyed once a round that is not doubted has brought no higher number. Until then, `ban` gives it again.

@@ -287,12 +287,6 @@ impl Mailbox {
             self.note_unplanned((journal, rows), relay, now)?;
         }
         self.check_missed((journal, rows), caller, &[])?;
-        if let Some(cell) = InCell::of(relay, now)
-            && access == Access::Full
-            && relay.blocks_end((journal, rows), &ask)
-        {
-            self.start_afresh((journal, rows), cell)?;
-        }
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, &ask, now)?
         {
@@ -492,10 +486,11 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
             return Ok(());
         }
+        let goods = Vec::from_iter(goods);
+        self.make_room_for_end((journal, rows), (relay, now), &goods)?;
         let before = Before::of(journal, rows)?;
         let chain = before.chain;
         let was_awaited = Refill::is_awaited(journal, rows)?;
-        let goods = Vec::from_iter(goods);
         if access == Access::Full && self.refill.take((journal, rows), caller, &goods)? {
             self.await_commit();
         }

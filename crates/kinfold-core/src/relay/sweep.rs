@@ -19,7 +19,7 @@ use crate::journal::{Cut, Journal};
 use crate::limits::GRACE_S;
 use crate::rows::{Dirty, Rows, missing};
 use crate::sync::{Access, Reader, Sender, chunks_to_send, note_needed, unwanted};
-use crate::wire::{Ask, Chunks};
+use crate::wire::Ask;
 use crate::{Hash, JournalId, PeerKey, Result, Time};
 
 const DAY_S: u64 = 24 * 3600;
@@ -66,11 +66,6 @@ impl Mailboxes {
             }
             if self.is_alone() { Idle::note_use(rows, now) } else { Ok(()) }
         })?;
-        // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
-        if self.blocks_end((journal, rows), ask) {
-            self.depot.purge()?;
-            return Err(missing());
-        }
         if !self.lets_go() && !journal.has_forgotten_any() {
             return Ok(false);
         }
@@ -117,13 +112,6 @@ impl Mailboxes {
         let counts = Laggard::hear((journal, rows), member, tips, now.wall_s)?;
         members::note_member(journal, member, counts.then_some(holds), now.wall_s);
         self.trim(journal, rows, now).map(|()| false)
-    }
-
-    /// Whether the asker's journal has ended, and the mailbox has facts but no room for that commit.
-    pub(super) fn blocks_end(&self, (journal, rows): (&Journal, &Rows), ask: &Ask) -> bool {
-        ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
-            && journal.size(rows).fact_bytes > 0
-            && !self.quota().has_room_for_commit(journal, rows)
     }
 
     /// Whether the disk is full, and the sweep may still find something to forget. It will look.

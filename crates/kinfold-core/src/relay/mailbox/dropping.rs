@@ -5,13 +5,15 @@
 use super::slipping::InCell;
 use super::twinning::goods_digest;
 use super::{Mailbox, Replica};
+use crate::chain::Beginning;
 use crate::journal::Journal;
 use crate::relay::idle::Idle;
 use crate::relay::objects::{Spot, set_aside_from};
 use crate::relay::slip::{RuledOut, Slip};
 use crate::relay::{BanOrder, Mailboxes, forgetting};
-use crate::rows::Rows;
+use crate::rows::{Rows, missing};
 use crate::sync::{Access, proposed_phones};
+use crate::wire::Message;
 use crate::{Result, Time};
 
 impl Mailbox {
@@ -36,6 +38,27 @@ impl Mailbox {
         now: Time,
     ) -> Result<()> {
         self.is_banned((journal, rows), relay, now).map(drop)
+    }
+
+    /// Drops the facts if `goods` prove that the identity has ended, and there is no room for those commits (R18).
+    pub(super) fn make_room_for_end(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+        goods: &[Message],
+    ) -> Result<()> {
+        if journal.size(rows).fact_bytes == 0
+            || relay.quota().has_room_for_commit(journal, rows)
+            || !prove_end(journal, goods)
+        {
+            return Ok(());
+        }
+        relay.depot.purge()?;
+        match InCell::of(relay, now) {
+            Some(cell) => self.start_afresh((journal, rows), cell),
+            // It goes as a damaged one does.
+            None => Err(missing()),
+        }
     }
 
     /// Has all three twins drop the journal's facts, for members to give them again.
@@ -178,6 +201,19 @@ impl Mailbox {
         let slip = self.change_slip(rows, cell, change)?;
         self.obey_slip((journal, rows), cell, (&before, &slip))
     }
+}
+
+/// Whether the commits among `goods` lead from the journal's last to the end of its identity.
+fn prove_end(journal: &Journal, goods: &[Message]) -> bool {
+    let mut commits = goods.iter().filter_map(|it| match it {
+        Message::Commit(number, it) if *number >= journal.root.chain => match &**it {
+            Beginning::Commit(commit) => Some(commit),
+            Beginning::Genesis(_) => None,
+        },
+        _ => None,
+    });
+    let last = commits.try_fold(journal.epoch.clone(), |it, commit| commit.verify(journal.id, &it));
+    !journal.root.halted && last.is_ok_and(|it| it.has_ended())
 }
 
 fn drop_facts(journal: &mut Journal, rows: &mut Rows) -> Result<()> {

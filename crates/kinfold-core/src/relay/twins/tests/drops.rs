@@ -204,6 +204,50 @@ fn a_site_that_returns_does_not_undo_a_deletion() {
     assert_eq!(trio.synced_copies(&people, head), 0);
 }
 
+/// A cell with one save, whose relay C is far past its limit.
+fn with_full_twin(people: &People) -> (Trio, Head) {
+    let small = Limits { total_bytes_max: 100, ..Limits::relay() };
+    let mut trio = Trio::within([Limits::relay(), Limits::relay(), small]);
+    trio.found(people);
+    let (goods, head) = save(people, 0, None, 1);
+    assert!(trio.upload(A, people, [goods]));
+    (trio, head)
+}
+
+/// The two commits that delete the identity.
+fn deletion(people: &People) -> [Message; 2] {
+    let mut trio = Trio::with(people);
+    let (goods, epoch) = agreement(people, &people.genesis.begin().unwrap(), Change::Delete);
+    let end = epoch.end().unwrap();
+    let closings = (0..3).map(|by| Message::Statement(people.closing(by, &epoch, &end, &[])));
+    assert!(trio.upload(A, people, goods.into_iter().chain(closings)));
+    let now = trio.now();
+    [1, 2].map(|number| {
+        let read = |_: &mut _, it: &mut crate::relay::mailbox::Replica| {
+            it.journal.beginning(&mut it.rows, number)
+        };
+        let beginning = trio.relay(A).mailboxes().look_into(people.id, now, read);
+        Message::Commit(number, beginning.unwrap().unwrap().into())
+    })
+}
+
+#[test]
+fn a_full_twin_drops_facts_only_on_commits_that_prove_the_end() {
+    let people = People::new(1);
+    let (mut trio, head) = with_full_twin(&people);
+    let Message::Ask(mut ask) = question() else { unreachable!() };
+    ask.detail.iter_mut().for_each(|it| it.chunks = Chunks::OnlyCommits);
+    let [wait, end] = deletion(&people);
+    let unproven =
+        [vec![Message::Ask(ask)], vec![wait], vec![end], deletion(&People::new(2)).into()];
+    for messages in unproven {
+        trio.upload(C, &people, messages);
+        assert_eq!(trio.synced_copies(&people, head), 3);
+    }
+    trio.upload(C, &people, deletion(&people));
+    assert_eq!(trio.synced_copies(&people, head), 0);
+}
+
 #[test]
 fn a_fork_without_its_body_goes_from_all_twins_and_lets_the_released_side_in() {
     let people = People::new(1);
