@@ -9,7 +9,7 @@ use crate::{DiskError, JournalId, PeerKey, Store};
 /// A phone's record is in the bin of its seats, behind the id of any journal.
 const RECORD_KEY: [u8; 33] = [u8::MAX; 33];
 /// The relay's own note is behind that, in the bin of a key that no phone can prove.
-const NOBODY: PeerKey = PeerKey([u8::MAX; 32]);
+pub(super) const NOBODY: PeerKey = PeerKey([u8::MAX; 32]);
 const NOTE_KEY: [u8; 34] = [u8::MAX; 34];
 
 #[derive(Clone)]

@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
+use super::alone::NOBODY;
 use super::lock;
 use crate::layout::Partition;
-use crate::limits::PARTITIONS;
+use crate::limits::{PARTITIONS, TWIN_DAMAGED_MAX};
 use crate::rows::Table;
 use crate::statement::Section;
 use crate::{DiskError, Hash, JournalId, KeyRange, PeerKey, Row, Store, Time};
@@ -81,21 +82,23 @@ impl Indexed {
     }
 }
 
-/// What a depot has dropped by itself, because it was damaged.
+/// What a depot has lost to damage.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Losses {
-    /// These mailboxes are gone.
+    /// These mailboxes are gone, or have gone back to an earlier commit.
     pub mailboxes: Vec<JournalId>,
-    /// And so may any other be.
+    /// And so may any other.
     pub has_unnamed: bool,
 }
 
 impl Losses {
-    /// Adds a mailbox, by name unless there are too many.
-    pub fn add(&mut self, id: JournalId) {
-        match self.mailboxes.len() < crate::limits::TWIN_DAMAGED_MAX {
-            true => self.mailboxes.push(id),
-            false => self.has_unnamed = true,
+    /// Adds a mailbox, by name unless there are too many. Of the other bins, only that of the relay's own note counts,
+    /// since it names earlier losses.
+    pub fn add(&mut self, bin: Bin) {
+        match bin {
+            Bin::Mailbox(id) if self.mailboxes.len() < TWIN_DAMAGED_MAX => self.mailboxes.push(id),
+            Bin::Mailbox(_) | Bin::Seats(NOBODY) => self.has_unnamed = true,
+            Bin::Seats(_) => {}
         }
     }
 }

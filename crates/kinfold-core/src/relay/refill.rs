@@ -17,13 +17,13 @@ use self::given::Given;
 use self::lineage::Lineage;
 pub(super) use self::term::Term;
 use super::absence::{Listing, Placing};
-use super::{Mailboxes, Stint};
+use super::{Bin, Mailboxes, Stint};
 use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
-use crate::{JournalId, PeerKey, Result, Time};
+use crate::{DiskError, Error, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 pub(super) const STORE_EVERY_S: u64 = 3600;
@@ -61,6 +61,29 @@ impl Refill {
 
     fn is_recent(&self) -> bool {
         self.clock.seconds_since(self.since) <= GRACE_S
+    }
+}
+
+impl Mailboxes {
+    /// Has each mailbox that the depot's opening found gone back count as one of another folder. Call it before the first
+    /// visit. A relay of a cell leaves those to its twins.
+    pub fn heed_losses(&self) -> Result<()> {
+        if !self.is_alone() {
+            return Ok(());
+        }
+        for bin in self.depot.take_losses().mailboxes.into_iter().map(Bin::Mailbox) {
+            let disown = || {
+                let mut rows = Rows::new(self.depot.open(bin)?);
+                let Some(mut gaps) = rows.get::<Gaps>(&row())? else { return Ok(()) };
+                gaps.stint.folder = !self.depot.stint().folder;
+                gaps.save(&mut rows).and_then(|()| rows.commit())
+            };
+            match disown() {
+                Err(Error::Disk(DiskError::Damaged(_))) => self.depot.forget(bin)?,
+                disowned => disowned?,
+            }
+        }
+        Ok(())
     }
 }
 

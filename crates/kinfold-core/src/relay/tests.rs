@@ -35,6 +35,7 @@ struct Probe {
     rows_at_hand: AtomicU64,
     /// If set, a sync waits here twice: once to say that it has begun, and once to go on.
     hang: OnceLock<Barrier>,
+    losses: std::sync::Mutex<super::Losses>,
 }
 
 impl<T> Faulty<T> {
@@ -59,6 +60,10 @@ impl Depot for Faulty<StoreDepot> {
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
         self.0.next_mailbox(id)
+    }
+
+    fn take_losses(&self) -> super::Losses {
+        std::mem::take(&mut lock(&self.1.losses))
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {
@@ -164,6 +169,28 @@ fn a_confirmed_upload_outlives_the_relays_process() {
     make(&mailboxes, band.save(|_| 5)).unwrap();
     drop(mailboxes);
     assert_eq!(make(&open(&disk).0, band.fetch(0)).unwrap().counters.facts_stored, 5);
+}
+
+#[test]
+fn a_mailbox_that_has_gone_back_keeps_its_facts_and_alone_counts_as_lost_from_then_on() {
+    let (disk, now) = (MemoryDisk::default(), Time::at(NOW_S));
+    let mailboxes = open(&disk).0;
+    let mut band = found(&mailboxes, 2);
+    make(&mailboxes, band.save(|_| 5)).unwrap();
+    let (mailboxes, probe) = open(&disk);
+    let first = mailboxes.depot.next_mailbox(None).unwrap();
+    let ids = [first, mailboxes.depot.next_mailbox(first).unwrap()].map(Option::unwrap);
+    lock(&probe.losses).add(Bin::Mailbox(ids[0]));
+    mailboxes.heed_losses().and_then(|()| Ok(mailboxes.depot.sync()?)).unwrap();
+    let mailboxes = open(&disk).0;
+    let found = ids.map(|id| {
+        let look = |_: &mut _, it: &mut super::mailbox::Replica| {
+            let gaps = super::refill::Gaps::load(&mut it.rows, &mailboxes, id, now)?;
+            Ok((it.journal.fact_count(), gaps.is_only_downtime()))
+        };
+        mailboxes.look_into(id, now, look).unwrap().unwrap()
+    });
+    assert_eq!(found, [(5, false), (5, true)]);
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Blocks {
 
     /// The first block of the file `name` beside this one. What is missing or damaged reads as zeros.
     pub fn read_beside(&self, name: &str) -> Result<[u8; BLOCK_BYTES], DiskError> {
-        let bytes = self.sectors.read_file(&self.path.with_file_name(name))?;
+        let bytes = self.sectors.read_start(&self.path.with_file_name(name), BLOCK_BYTES)?;
         Ok(bytes.first_chunk().copied().unwrap_or([0; _]))
     }
 

@@ -9,6 +9,7 @@ use kinfold_core::DiskError;
 
 use super::blocks::readable;
 use super::sectors::Sectors;
+use super::tree::LOG_BYTES_MAX;
 use crate::folder::{
     At, Folder, Inode, lay_out, open_private, without_access_times, without_read_ahead,
 };
@@ -16,6 +17,8 @@ use crate::folder::{
 /// A file grows by this many zeros, and is then only overwritten, so that most of its syncs have
 /// no metadata to write.
 const STEP_BYTES: u64 = 32 << 10;
+/// No record lies past this. A longer file is damaged, and must not decide how much is read.
+const LENGTH_MAX: u64 = LOG_BYTES_MAX as u64 + STEP_BYTES;
 /// About how much is read at a time.
 const READ_BYTES: usize = 16 << 10;
 
@@ -34,7 +37,7 @@ impl LogFile {
             Err(error) if error.kind() == ErrorKind::NotFound => (None, 0),
             file => file.and_then(prepare).map(|(open, length)| (Some(open), length)).at(&path)?,
         };
-        Ok(Self { path, open, length })
+        Ok(Self { path, open, length: length.min(LENGTH_MAX) })
     }
 
     /// Has the next call look the file up by its name.
@@ -70,7 +73,7 @@ impl LogFile {
 
     /// Whether the file of this name starts with `bytes`.
     pub fn starts_with(&self, sectors: &Sectors, bytes: &[u8]) -> Result<bool, DiskError> {
-        Ok(sectors.read_file(&self.path)?.starts_with(bytes))
+        Ok(sectors.read_start(&self.path, bytes.len())? == bytes)
     }
 
     /// Whether it has `bytes` at `offset`.

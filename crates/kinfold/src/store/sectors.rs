@@ -153,17 +153,30 @@ impl Sectors {
         bytes: usize,
         offset: u64,
     ) -> Result<Vec<u8>, DiskError> {
-        let mut buffer = vec![0; bytes];
+        let mut buffer = Vec::new();
+        buffer.try_reserve_exact(bytes).map_err(|_| {
+            DiskError::Failed(format!(
+                "{} is too long to read, so its length is damaged",
+                path.display()
+            ))
+        })?;
+        buffer.resize(bytes, 0);
         self.fill_around_damage(file, path, &mut buffer, offset).map(|()| buffer)
     }
 
     /// The same for a whole file. One that is missing is empty.
     pub fn read_file(&self, path: &Path) -> Result<Vec<u8>, DiskError> {
+        self.read_start(path, usize::MAX)
+    }
+
+    /// The same up to `bytes_max`, since a file's length may be damaged too.
+    pub fn read_start(&self, path: &Path, bytes_max: usize) -> Result<Vec<u8>, DiskError> {
         let file = match File::open(path).and_then(without_read_ahead) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             opened => opened.at(path)?,
         };
-        self.read_around_damage(&file, path, file.metadata().at(path)?.len() as usize, 0)
+        let bytes = file.metadata().at(path)?.len().min(bytes_max as u64);
+        self.read_around_damage(&file, path, bytes as usize, 0)
     }
 
     fn note(&self, path: &Path, offset: u64, bytes: usize) {

@@ -16,7 +16,7 @@ use crate::folder::Folder;
 pub(super) const LARGE_BYTES: usize = 32 << 10;
 /// Each opening reads the log, so it stays within these lengths.
 const LOG_BYTES_MIN: u32 = 64 << 10;
-const LOG_BYTES_MAX: u32 = 1 << 20;
+pub(super) const LOG_BYTES_MAX: u32 = 1 << 20;
 
 /// Deleting rows takes a few new pages. So that this fits on a full disk, a checkpoint that adds rows
 /// leaves this many free blocks at the end of the file,

@@ -267,3 +267,12 @@ fn a_scan_reads_no_page_beyond_the_rows_that_it_returns() {
     let mut keys = |count| Some(store.scan(&[], END, count).ok()?.pop()?.0);
     assert_eq!((keys(3), keys(4)), (Some(vec![3]), None));
 }
+
+#[test]
+fn a_length_of_a_terabyte_in_the_log_or_the_header_costs_nothing() {
+    let sample = Sample::new();
+    for name in [HEADER, LOG, LOG_COPY] {
+        assert_eq!(sample.check(name, |path| truncate(path, 1 << 40)), None);
+        open(sample.dir.path()).recheck().unwrap();
+    }
+}

@@ -10,6 +10,8 @@ mod damage;
 mod depot;
 mod depot_crash;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod depot_losses;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod faults;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod faulty;

@@ -43,7 +43,9 @@ impl Shared {
         let is_dead =
             |it: &Arc<Segment>| it.end() < end && it.end() <= saved.start && it.live_bytes() == 0;
         let dead = Vec::from_iter(self.log.all().into_iter().filter(is_dead));
+        self.log.synced.forget_before(saved.start);
         self.log.sync()?;
+        self.log.synced.sync();
         dead.iter().try_for_each(|segment| self.log.remove(segment))?;
         if self.log.reserve.is_in_use() { self.lay_reserve(*saved) } else { Ok(()) }
     }

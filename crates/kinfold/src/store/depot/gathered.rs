@@ -28,6 +28,15 @@ pub(super) struct End {
     /// The position of the next record.
     pub at: u64,
     stretches: Vec<Stretch>,
+    /// The positions of the records that other threads are writing.
+    pub writing: Vec<u64>,
+}
+
+impl End {
+    /// Each record before this position has been written, has failed, or waits here.
+    pub fn of_finished(&self) -> u64 {
+        self.writing.first().copied().unwrap_or(self.at)
+    }
 }
 
 /// Neighbouring records.
@@ -39,7 +48,7 @@ struct Stretch {
 
 impl Gathered {
     pub fn new(at: u64) -> Self {
-        let end = End { at, stretches: Vec::new() }.into();
+        let end = End { at, stretches: Vec::new(), writing: Vec::new() }.into();
         Self { end, written_to: at.into(), failure: Mutex::default() }
     }
 

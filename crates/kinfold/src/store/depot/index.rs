@@ -117,6 +117,12 @@ impl From<Bin> for Name {
     }
 }
 
+impl From<Name> for Bin {
+    fn from(Name(is_seats, name): Name) -> Self {
+        if is_seats { Self::Seats(PeerKey(name)) } else { Self::Mailbox(JournalId(name)) }
+    }
+}
+
 impl Action {
     pub fn commit(&self) -> Option<&Commit> {
         match self {
@@ -153,8 +159,8 @@ impl Header {
     /// The start of its record, with room for the checksum and the pieces.
     pub fn encode(&self) -> Vec<u8> {
         let header = postcard::to_extend(self, Vec::with_capacity(128)).unwrap_or_default();
-        let piece_bytes: usize = self.piece_bytes.iter().map(|bytes| *bytes as usize).sum();
-        let mut record = Vec::with_capacity(2 * CHECKSUM_BYTES + header.len() + piece_bytes);
+        let mut record =
+            Vec::with_capacity(2 * CHECKSUM_BYTES + header.len() + self.pieces_bytes());
         record.extend([0; CHECKSUM_BYTES]);
         put_bytes(&mut record, &header);
         record
@@ -168,19 +174,26 @@ impl Header {
         record[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
     }
 
-    /// The header at the start of `bytes` and the length up to its pieces, if that record is whole.
+    /// The header at the start of `bytes` and the length up to its pieces, if it is sound.
     pub fn decode(bytes: &[u8], seed: u64) -> Option<(Self, usize)> {
         let (checksum, mut rest) = bytes.split_first_chunk()?;
         let encoded = take_bytes(&mut rest)?;
         // Decoding comes first, since it stops early in bytes that are no header.
         let (header, []) = postcard::take_from_bytes::<Self>(encoded).ok()? else { return None };
-        let start = bytes.len() - rest.len();
-        let mut is_whole = |bytes: &u32| {
-            rest.split_off(..*bytes as usize).is_some_and(|piece| header.name.open(piece).is_some())
-        };
-        (*checksum == xxh3_64_with_seed(encoded, seed).to_le_bytes()
-            && header.piece_bytes.iter().all(&mut is_whole))
-        .then_some((header, start))
+        let is_sound = *checksum == xxh3_64_with_seed(encoded, seed).to_le_bytes();
+        is_sound.then_some((header, bytes.len() - rest.len()))
+    }
+
+    /// The length of all its pieces.
+    pub fn pieces_bytes(&self) -> usize {
+        self.piece_bytes.iter().map(|bytes| *bytes as usize).sum()
+    }
+
+    /// Whether the bytes that follow it begin with its pieces.
+    pub fn has_whole_pieces(&self, mut rest: &[u8]) -> bool {
+        self.piece_bytes.iter().all(|bytes| {
+            rest.split_off(..*bytes as usize).is_some_and(|piece| self.name.open(piece).is_some())
+        })
     }
 
     /// Whether it follows what `shard` has of its bin.

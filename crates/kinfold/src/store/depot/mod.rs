@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `log-POSITION` | a segment of the log |
 //! | `index` | the index as of some position in the log |
+//! | `synced` | how far the log is on disk |
 //! | `unreadable` | where a read failed, until it works or its file has gone |
 //! | `lock` | the lock |
 //! | `origin` | what tells this folder from its copies |
@@ -28,12 +29,14 @@ mod index;
 mod logged;
 mod opening;
 mod purge;
+mod replay;
 mod reserve;
 mod segments;
 mod shelf;
 mod snapshot;
 mod stint;
 mod stopped;
+mod synced;
 
 use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
@@ -51,10 +54,12 @@ use self::logged::Logged;
 pub use self::opening::open_mailboxes;
 pub(crate) use self::opening::{has_depot, open_noted_mailboxes};
 use self::purge::Purge;
+use self::replay::{Skipped, replay};
 use self::segments::{Segment, Segments};
 pub(crate) use self::shelf::{Change, Shelf};
 use self::snapshot::{Saved, Snapshot};
 pub(crate) use self::stopped::StoppedFolder;
+use self::synced::Synced;
 use super::sectors::Sectors;
 use crate::folder::{Folder, unless_full};
 
@@ -64,8 +69,10 @@ pub struct FileDepot {
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
     stint: OnceLock<Stint>,
-    /// Whether its opening has stepped over what may have been a record, of a bin that it cannot name.
+    /// Whether its opening has stepped over what may have been a record.
     has_skipped: bool,
+    /// Whether that had been synced, and was of a bin that it cannot name.
+    has_gone_back: bool,
     headroom: headroom::Headroom,
 }
 
@@ -96,14 +103,13 @@ impl FileDepot {
     fn of(folder: Folder, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
-        let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
-        let has_unnamed = snapshot.as_ref().is_some_and(|it| it.is_damaged);
-        let mut has_skipped = false;
+        let synced = Synced::read(&folder, &sectors)?;
+        let log = Segments::open(folder, sectors, ends.max().unwrap_or(0), synced.clone())?;
+        let is_index_damaged = snapshot.as_ref().is_some_and(|it| it.is_damaged);
+        let mut skipped = Skipped::default();
         let (salt, shards, mut saved) = match snapshot {
             Some(Snapshot { salt, mut shards, saved, is_old, .. }) => {
-                for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
-                    has_skipped |= replay(segment, saved.start, salt, &mut shards)?;
-                }
+                skipped = replay((&log, synced.as_ref()), saved.start, salt, &mut shards)?;
                 let shards = Vec::from_iter(shards.into_iter().map(|(shard, _)| Mutex::new(shard)));
                 let saved = if is_old && !log.folder.is_read_only {
                     Snapshot::upgrade(salt, &shards, &log, saved)?
@@ -125,7 +131,9 @@ impl FileDepot {
         let (purge, (held_bytes, mailbox_count, is_cleaning)) =
             (Purge::open(&log.folder)?.into(), Default::default());
         let sums = Partition::all().map(|_| AtomicU64::default()).collect();
-        let losses = Losses { has_unnamed, ..Losses::default() }.into();
+        let Skipped { mut losses, is_any: has_skipped } = skipped;
+        let has_gone_back = losses.has_unnamed;
+        losses.has_unnamed |= is_index_damaged;
         let shared = Shared {
             shards,
             log,
@@ -133,18 +141,19 @@ impl FileDepot {
             held_bytes,
             mailbox_count,
             sums,
-            losses,
+            losses: losses.into(),
             purge,
             is_cleaning,
         };
         let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
-        saved.is_spoilt = has_unnamed || lost > 0;
+        saved.is_spoilt = lost > 0 || *shared.losses.lock() != Losses::default();
         let headroom = headroom::Headroom::of(shared.log.folder.path());
         Ok(Self {
             shared: Arc::new(shared),
             saved: Mutex::new(saved),
             stint: OnceLock::new(),
             has_skipped,
+            has_gone_back,
             headroom,
         })
     }
@@ -154,10 +163,10 @@ impl FileDepot {
     /// the folder that the relay had last. Returns this folder's number, if it could be stored.
     pub fn prepare(&self, noted: Option<u64>) -> Result<Option<u64>, DiskError> {
         let log = &self.shared.log;
-        let (stint, is_kept) = stint::begin(&log.folder, &log.sectors, noted)?;
+        let (stint, is_kept) = stint::begin(&log.folder, &log.sectors, noted, self.has_gone_back)?;
         self.stint.get_or_init(|| stint);
         self.shared.lay_reserve(*self.saved.lock())?;
-        unless_full(log.try_writing())?;
+        unless_full(self.shared.try_writing())?;
         log.sync().map(|()| is_kept.then_some(stint.folder))
     }
 }
@@ -335,7 +344,7 @@ impl Shared {
         let header = Header { name, action, piece_bytes };
         let mut record = header.encode();
         let start = record.len() as u64;
-        record.reserve(header.piece_bytes.iter().sum::<u32>() as usize);
+        record.reserve(header.pieces_bytes());
         pieces.iter().for_each(|piece| name.seal(piece, &mut record));
 
         let mut shard = self.shards[name.shard()].lock();
@@ -344,9 +353,7 @@ impl Shared {
         }
         // Cleaning and forgetting go on after a write that finds no room, so they must hear of that at once.
         let may_wait = header.action.commit().is_some() && self.log.reserve.is_laid();
-        let at = self
-            .log
-            .append(&mut record, may_wait, |record, at| Header::sign(record, self.salt ^ at))?;
+        let at = self.append(&mut record, may_wait)?;
         // An open bin counts its own changes as it makes them.
         if pieces.is_empty() && header.action.commit().is_none() {
             self.count(shard.get(&name).map_or(0, |entry| entry.held_bytes), 0);
@@ -366,7 +373,17 @@ impl Shared {
     }
 
     fn note_lost(&self, name: Name) {
-        (!name.0).then(|| self.losses.lock().add(JournalId(name.1)));
+        self.losses.lock().add(name.into());
+    }
+
+    /// Writes a record that fits no bin.
+    fn try_writing(&self) -> Result<(), DiskError> {
+        let (name, action) = (Name(false, [0; 32]), Action::Move(u64::MAX));
+        self.append(&mut Header { name, action, piece_bytes: Vec::new() }.encode(), false).map(drop)
+    }
+
+    fn append(&self, record: &mut [u8], may_wait: bool) -> Result<u64, DiskError> {
+        self.log.append(record, may_wait, |record, at| Header::sign(record, self.salt ^ at))
     }
 
     fn add_to_sum(&self, name: Name, term: u64) {
@@ -382,36 +399,6 @@ impl Shared {
 /// What a bin adds to its partition's sum.
 fn term(name: Name, entry: Option<&Entry>) -> u64 {
     entry.and_then(|entry| entry.listed(name)).map_or(0, Indexed::term)
-}
-
-/// Applies a segment's records from position `from` on. It steps over what a power loss tore and
-/// over damage, so each costs only the bins whose records it hit. Returns whether it has met either.
-fn replay(
-    segment: &Segment,
-    from: u64,
-    salt: u64,
-    shards: &mut [(Shard, u64)],
-) -> Result<bool, DiskError> {
-    segment.doubt();
-    let from = from.max(segment.start);
-    let bytes = segment.read_to_end(from)?;
-    let (mut done, mut run_bytes, mut has_skipped) = (0, 0, false);
-    while done < bytes.len() {
-        let at = from + done as u64;
-        let Some((header, start)) = Header::decode(&bytes[done..], salt ^ at) else {
-            // Each start writes one zero, and a record is longer than its name.
-            has_skipped |= bytes[done] != 0 || run_bytes > size_of::<Name>();
-            (done, run_bytes) = (done + 1, run_bytes + 1);
-            continue;
-        };
-        run_bytes = 0;
-        let (shard, end) = &mut shards[header.name.shard()];
-        if at >= *end && header.fits(shard) {
-            header.apply(shard, at + start as u64);
-        }
-        done += start + header.piece_bytes.iter().map(|bytes| *bytes as usize).sum::<usize>();
-    }
-    Ok(has_skipped)
 }
 
 fn lost() -> DiskError {

@@ -49,6 +49,7 @@ pub(crate) fn open_noted_mailboxes(
             Some(membership) => Mailboxes::in_cell(depot, limits, cache_bytes, places, membership),
             None => Mailboxes::new(depot, limits, cache_bytes, places),
         };
+        mailboxes.heed_losses()?;
         Ok((mailboxes, number))
     };
     let (mailboxes, number) = open_taking_over(data, &folder, cache_bytes, open)?;

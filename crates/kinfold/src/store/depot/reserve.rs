@@ -74,7 +74,7 @@ impl Reserve {
         }
     }
 
-    fn spend(&self, folder: &Folder) -> Result<(), DiskError> {
+    pub fn spend(&self, folder: &Folder) -> Result<(), DiskError> {
         self.bytes.store(SPENT, SeqCst);
         folder.remove(FILE)
     }

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +16,7 @@ use super::cached;
 use super::gathered::Gathered;
 use super::index::Piece;
 use super::reserve::Reserve;
+use super::synced::{Synced, SyncedFile};
 use crate::folder::{At, Folder, check_name, open_private, without_read_ahead};
 use crate::store::sectors::Sectors;
 
@@ -36,8 +37,10 @@ pub(super) struct Segments {
     /// The pieces that some bin names.
     live_bytes: AtomicU64,
     has_new_name: AtomicBool,
-    /// Held during a sync. After one has failed, the system may report success for what it has dropped.
-    failure: Mutex<Option<DiskError>>,
+    syncing: Mutex<()>,
+    /// After a sync has failed, the system may report success for what it has dropped, and reads may show damage.
+    failure: OnceLock<DiskError>,
+    pub synced: SyncedFile,
     pub reserve: Reserve,
 }
 
@@ -53,8 +56,13 @@ pub(super) struct Segment {
 }
 
 impl Segments {
-    /// Opens the segments. New records come after all of them, and after `end_min`.
-    pub fn open(folder: Folder, sectors: Arc<Sectors>, end_min: u64) -> Result<Self, DiskError> {
+    /// Opens the segments. New records come after all of them, after `end_min`, and after all that was `synced`.
+    pub fn open(
+        folder: Folder,
+        sectors: Arc<Sectors>,
+        end_min: u64,
+        synced: Option<Synced>,
+    ) -> Result<Self, DiskError> {
         let mut all = BTreeMap::new();
         for entry in fs::read_dir(folder.path()).at(folder.path())? {
             let name = entry.at(folder.path())?.file_name();
@@ -63,17 +71,20 @@ impl Segments {
                 all.insert(start, Arc::new(Segment::open(&folder, &sectors, start)?));
             }
         }
-        let end = all.values().map(|segment| segment.end()).fold(end_min, u64::max);
+        let synced = synced.unwrap_or_default();
+        let end = all.values().map(|segment| segment.end()).fold(end_min.max(synced.to), u64::max);
         // A process that was killed may have left a name unsynced.
         let (live_bytes, has_new_name) = (AtomicU64::new(0), AtomicBool::new(true));
         Ok(Self {
+            synced: SyncedFile::open(&folder, synced),
             folder,
             sectors,
             all: RwLock::new(all),
             gathered: Gathered::new(end),
             live_bytes,
             has_new_name,
-            failure: Mutex::default(),
+            syncing: Mutex::default(),
+            failure: OnceLock::new(),
             reserve: Reserve::default(),
         })
     }
@@ -113,13 +124,18 @@ impl Segments {
         may_wait: bool,
         sign: impl FnOnce(&mut [u8], u64),
     ) -> Result<u64, DiskError> {
+        self.check()?;
         let mut end = self.gathered.end();
         let place = || self.place(&mut end.at, record.len() as u64);
         let (segment, at) = self.reserve.back(&self.folder, place)?;
         sign(record, at);
         if !(may_wait && Gathered::take(&mut end, (&segment, at), record)) {
+            end.writing.push(at);
             drop(end);
-            self.write(&segment, at, record)?;
+            let written = self.write(&segment, at, record);
+            written.is_err().then(|| self.synced.note_hole(at..at + record.len() as u64));
+            self.gathered.end().writing.retain(|it| *it != at);
+            written?;
         }
         Ok(at)
     }
@@ -145,20 +161,14 @@ impl Segments {
         }
     }
 
-    /// Writes a byte that a replay steps over.
-    pub fn try_writing(&self) -> Result<(), DiskError> {
-        let place = || self.place(&mut self.gathered.end().at, 1);
-        let (segment, at) = self.reserve.back(&self.folder, place)?;
-        self.write(&segment, at, &[0])
-    }
-
     /// Makes all records so far survive a power loss. That takes one fsync, unless a segment is new.
     pub fn sync(&self) -> Result<(), DiskError> {
-        let mut failure = self.failure.lock();
-        if failure.is_none() {
-            *failure = self.sync_files().err();
-        }
-        failure.clone().map_or(Ok(()), Err)
+        let _only = self.syncing.lock();
+        self.check()?;
+        let to = self.gathered.end().of_finished();
+        self.sync_files().inspect_err(|error| _ = self.failure.set(error.clone()))?;
+        self.synced.advance(to);
+        Ok(())
     }
 
     /// The size at which a segment is full.
@@ -166,11 +176,25 @@ impl Segments {
         (self.live_bytes() / 64).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX)
     }
 
+    /// Writes a record that a start has read. Some file systems need room even for that.
+    pub fn write_afresh(&self, segment: &Segment, at: u64, record: &[u8]) -> Result<(), DiskError> {
+        match self.write(segment, at, record) {
+            Err(DiskError::Full) => {
+                self.reserve.spend(&self.folder).and_then(|()| self.write(segment, at, record))
+            }
+            written => written,
+        }
+    }
+
     fn write(&self, segment: &Segment, at: u64, bytes: &[u8]) -> Result<(), DiskError> {
         let write = || segment.file.write_all_at(bytes, at - segment.start).at(&segment.path);
         let written = self.reserve.back(&self.folder, write);
         segment.is_unsynced.store(true, SeqCst);
         written
+    }
+
+    fn check(&self) -> Result<(), DiskError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
     fn write_gathered(&self) -> Result<(), DiskError> {
@@ -197,7 +221,8 @@ impl Segments {
 
     /// Has the next record start a new segment, so that the last one can be cleaned.
     pub fn close_last(&self) {
-        self.gathered.end().at += 1;
+        let mut end = self.gathered.end();
+        end.at += u64::from(self.find(end.at.saturating_sub(1)).is_some());
     }
 
     fn place(&self, end: &mut u64, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {

@@ -20,20 +20,22 @@ const BARRED_FILE: &str = "origin.new/origin";
 /// The file holds the folder's number and its own origin. Each opening makes a new one, so that a copy
 /// which was written over the old one is noticed too. A folder with no such file is new or from before
 /// 0.7.0. That is a copy too, as is any with another number, if the relay has `noted` one.
+/// So is one that `has_gone_back`, since any of its mailboxes may be an older one.
 /// It also says whether the folder keeps the stint's number, which a full disk can prevent.
 pub(super) fn begin(
     folder: &Folder,
     sectors: &Sectors,
     noted: Option<u64>,
+    has_gone_back: bool,
 ) -> Result<(Stint, bool), DiskError> {
-    let number =
-        last(folder, sectors, noted).map(|(number, is_copy)| (!is_copy).then_some(number))?;
-    let is_known = number.is_some();
-    if !is_known {
-        let folder = folder.path().display();
-        tracing::warn!(%folder, "this is not the relay's last data folder, so its mailboxes are out of date");
+    let ((number, is_copy), path) = (last(folder, sectors, noted)?, folder.path().display());
+    if is_copy {
+        tracing::warn!(folder = %path, "this is not the relay's last data folder, so its mailboxes are out of date");
+    } else if has_gone_back {
+        tracing::warn!(folder = %path, "part of the log is damaged or missing, so its mailboxes are out of date");
     }
-    let number = number.map_or_else(random, Ok)?;
+    let is_known = !is_copy && !has_gone_back;
+    let number = if is_known { number } else { random()? };
     let is_kept = match write(folder, number) {
         Err(DiskError::Full) => is_known,
         written => written.map(|()| true)?,

@@ -1,0 +1,106 @@
+//! A depot keeps all that it has synced, or says what it has lost. What it never synced is no loss.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use kinfold::store::FileDepot;
+use kinfold_core::{Bin, Depot, DiskError, JournalId, Losses};
+
+use crate::faults::fail_each_call;
+use crate::{flip_bit, length, pattern, tempdir_in_memory, truncate};
+
+const ONE: JournalId = JournalId([1; 32]);
+const OTHER: JournalId = JournalId([2; 32]);
+
+/// The depot as a relay starts it, and the folder's number.
+fn start(dir: &Path) -> Result<(FileDepot, Option<u64>), DiskError> {
+    let depot = FileDepot::open(dir)?;
+    depot.prepare(None).map(|number| (depot, number))
+}
+
+fn commit(depot: &FileDepot, id: JournalId, key: u8, bytes: usize) -> Result<(), DiskError> {
+    let mut rows = depot.open(Bin::Mailbox(id))?;
+    rows.put(&[key], &pattern(key.into(), bytes)).and_then(|()| rows.commit())
+}
+
+fn has(depot: &FileDepot, id: JournalId, key: u8) -> bool {
+    depot.open(Bin::Mailbox(id)).unwrap().get(&[key]).unwrap().is_some()
+}
+
+fn last_segment(dir: &Path) -> PathBuf {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("log-")).max().unwrap()
+}
+
+/// Syncs a commit of each mailbox, and then one more of the first. Returns where the three begin, and the log ends.
+fn with_three_records(dir: &Path) -> ([u64; 4], Option<u64>) {
+    let (depot, number) = start(dir).unwrap();
+    let mut places = [length(&last_segment(dir)); 4];
+    for (key, id) in (1..).zip([ONE, OTHER, ONE]) {
+        commit(&depot, id, key, 300).and_then(|()| depot.sync()).unwrap();
+        places[usize::from(key)] = length(&last_segment(dir));
+    }
+    (places, number)
+}
+
+#[test]
+fn what_is_synced_after_any_failed_call_outlasts_a_power_loss() {
+    fail_each_call(|disk, begin| {
+        let (dir, mut synced) = (tempdir_in_memory(), Vec::new());
+        drop(start(dir.path()).unwrap());
+        begin();
+        for (key, bytes) in (0..).zip([300, 60_000, 300, 300, 300, 300, 300, 300]) {
+            let save = |(depot, _)| commit(&depot, ONE, key, bytes).and_then(|()| depot.sync());
+            synced.extend(start(dir.path()).and_then(save).ok().map(|()| key));
+        }
+        disk.set_fault(None);
+        disk.lose_power(dir.path());
+        let depot = FileDepot::open(dir.path()).unwrap();
+        assert!(synced.iter().all(|key| has(&depot, ONE, *key)), "{synced:?}");
+        assert_eq!(depot.take_losses(), Losses::default());
+    });
+}
+
+#[test]
+fn each_flipped_bit_in_a_synced_record_is_a_loss_of_its_mailbox_or_of_the_whole_folder() {
+    let dir = tempdir_in_memory();
+    let ((places, _), segment) = (with_three_records(dir.path()), last_segment(dir.path()));
+    for (record, id) in places.windows(2).zip([ONE, OTHER, ONE]) {
+        for at in record[0]..record[1] {
+            flip_bit(&segment, 8 * at);
+            let losses = FileDepot::open(dir.path()).unwrap().take_losses();
+            let is_named = losses == Losses { mailboxes: vec![id], has_unnamed: false };
+            assert!(is_named || (losses.has_unnamed && at < record[0] + 80), "{at}: {losses:?}");
+            flip_bit(&segment, 8 * at);
+        }
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_its_synced_end_makes_the_folder_another_one_and_says_so_once() {
+    for kept in 0..3 {
+        let dir = tempdir_in_memory();
+        let (places, before) = with_three_records(dir.path());
+        truncate(&last_segment(dir.path()), places[kept]);
+        let (depot, after) = start(dir.path()).unwrap();
+        assert!(depot.take_losses().has_unnamed && after != before);
+        depot.tidy().unwrap();
+        drop(depot);
+        let (depot, again) = start(dir.path()).unwrap();
+        assert_eq!((depot.take_losses(), again), (Losses::default(), after));
+    }
+}
+
+#[test]
+fn what_a_crash_leaves_unwritten_before_later_records_is_never_a_loss() {
+    let dir = tempdir_in_memory();
+    let (_, number) = with_three_records(dir.path());
+    for key in 0..40 {
+        let (depot, again) = start(dir.path()).unwrap();
+        assert_eq!((depot.take_losses(), again), (Losses::default(), number));
+        // The small one waits in memory, and the large one is written behind its place.
+        commit(&depot, ONE, 100, 300).and_then(|()| commit(&depot, OTHER, key, 50_000)).unwrap();
+    }
+    let (depot, _) = start(dir.path()).unwrap();
+    assert!(!has(&depot, ONE, 100) && has(&depot, OTHER, 39));
+}
