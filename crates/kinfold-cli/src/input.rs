@@ -1,5 +1,6 @@
 //! What users type, paste and point at: tokens, codes, names and lengths of time.
 
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read};
@@ -7,7 +8,10 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
+use clap::builder::TypedValueParser;
+use clap::error::ErrorKind;
 use jiff::fmt::friendly::SpanParser;
+use kinfold::Proxy;
 pub use kinfold::same_code;
 
 use crate::failure::{About, Kind, Result};
@@ -118,6 +122,25 @@ pub fn duration(text: &str) -> Result<Duration, jiff::Error> {
         span.to_duration(jiff::civil::date(2001, 1, 1))?.try_into()
     };
     text.trim().parse().map(Duration::from_secs).or_else(in_words)
+}
+
+/// Parses a proxy's address. Clap's own parsers quote a wrong value, and this one may hold a password.
+#[derive(Clone)]
+pub struct UnquotedProxy;
+
+impl TypedValueParser for UnquotedProxy {
+    type Value = Proxy;
+
+    fn parse_ref(
+        &self,
+        _: &clap::Command,
+        _: Option<&clap::Arg>,
+        text: &OsStr,
+    ) -> Result<Proxy, clap::Error> {
+        let refusal =
+            |why| clap::Error::raw(ErrorKind::ValueValidation, format!("--proxy: {why}\n"));
+        text.to_string_lossy().parse().map_err(refusal)
+    }
 }
 
 #[cfg(test)]

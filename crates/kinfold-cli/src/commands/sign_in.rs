@@ -58,7 +58,7 @@ pub struct Keys {
     #[arg(long, value_name = "TIME", default_value = "3d", value_parser = input::duration)]
     max_age: Duration,
     /// Dial through this HTTP proxy: `http://[USER:PASSWORD@]HOST:PORT`
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = input::UnquotedProxy)]
     proxy: Option<Proxy>,
 }
 

@@ -11,6 +11,13 @@ use crate::support::{World, str};
 const SIGN: [&str; 5] = ["sign", "--aud", "app", "--nonce", "-1"];
 
 #[test]
+fn an_error_about_a_proxy_leaves_out_its_password() {
+    let words = ["keys", "--proxy", "http://ann:hunter2@127.0.0.1"];
+    let said = String::from_utf8(World::draft().plain("server", &words, b"").stderr).unwrap();
+    assert!(said.contains("a proxy is written") && !said.contains("hunter2"), "{said}");
+}
+
+#[test]
 fn a_server_with_no_home_finds_the_key_of_a_token() {
     World::draft().fails(Kind::Refused, OWNER, &SIGN);
     let mut world = World::founded(1);
