@@ -41,6 +41,8 @@ pub const OBJECT_BYTES_MAX: usize = 4_000_000;
 pub const WARRANT_WAIT_S: u64 = 7 * 24 * 3600;
 /// The longest that a relay leaves its bucket's warrants unread. A restart loses at most this much of their waits.
 pub const PATROL_PAUSE_S_MAX: u64 = 600;
+/// The most tendings, about a second each, that a haul waits before it tries the bucket again.
+pub const HAUL_PAUSE_TENDINGS_MAX: u8 = 128;
 /// A successor keeps this many concurrent values of one key side by side. Any more become orphans.
 pub const COPIED_VALUES_MAX: usize = 8;
 /// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.

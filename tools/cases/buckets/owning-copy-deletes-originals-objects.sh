@@ -14,6 +14,6 @@ want "journals with objects after the trial's ten days" "$(journals)" 1
 want "the original's warning" "$(grep -c 'has condemned objects' r0/log)" 1
 "$K" --quiet ban "$J" --config r0/relay.toml >/dev/null; await all_condemned 0; run_days 5
 want "five days after the original's own ban" "$(journals)" 1
-relay_down 0; relay_down 2; relay_up 0; sleep 2; run_days 4
-want "after a restart and four more" "$(journals)" 0
+relay_down 0; relay_down 2; relay_up 0; run_days 3; await has 0
+want "after a restart and three more" "$(journals)" 0
 exit $BAD

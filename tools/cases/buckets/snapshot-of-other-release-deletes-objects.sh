@@ -17,6 +17,6 @@ relay_down 0; snapshot 3; run "$DAYS_RELAY" 0; KEPT=$(($(journals) + 1)); upload
 run "$KINFOLD_090" 3; ban "$KINFOLD_090" 3 bob; relay_down 3
 want "and after a trial of the way back" "$(journals)" $KEPT
 
-K0=$(journals); "$K" --quiet ban "$(k bob status | jq -r .own.journal)" --config r0/relay.toml >/dev/null; await all_condemned $((K0 - 1)); run_days 9
+K0=$(journals); "$K" --quiet ban "$(k bob status | jq -r .own.journal)" --config r0/relay.toml >/dev/null; await all_condemned $((K0 - 1)); run_days 8; await has $((KEPT - 1))
 want "once the upgraded original has banned one itself" "$(journals)" $((KEPT - 1))
 exit $BAD

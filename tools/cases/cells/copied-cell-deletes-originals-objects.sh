@@ -10,9 +10,9 @@ swap() { stop; for i in 10 11 12; do mv r$i r$i.next; mv r$i.other r$i; mv r$i.n
 ban() { "$K" --quiet ban "$J" --config service.toml >/dev/null; }
 stop; for i in 10 11 12; do cp -a r$i r$i.other; done; start
 head -c 300000 /dev/urandom >photo; k ann put photo --file photo >/dev/null; need "Ann's upload" "$(syncs ann 60s)" 0; await has 1 || exit 2
-swap "$DAYS_RELAY"; [ -n "${CONTROL:-}" ] || { ban && await grep -q 'only another copy' r10/log; } || exit 2
+swap "$DAYS_RELAY"; [ -n "${CONTROL:-}" ] || { ban && await has_judged 10; } || exit 2
 run_days 9
 want "the original's object after the trial" "$(has 1 && echo kept)" kept
-swap "$DAYS_RELAY"; ban && await all_condemned 0; run_days 9
+swap "$DAYS_RELAY"; ban && await all_condemned 0; run_days 8; await has 0
 want "the objects once the original has banned the journal" "$(journals)" 0
 exit $BAD

@@ -9,6 +9,8 @@ for i in 0 1; do relay_stop $i; op import r$i "${RELAYS[@]}" --quiet || exit 2; 
 "$K" ban $J --lift --config service.toml || exit 2; sleep 3; rounds 2 ann "${G[@]}"
 k ann put note hello >/dev/null; need "sync after the lift" "$(syncs ann)" 0
 [ -n "${CONTROL:-}" ] || op import r1 "${RELAYS[@]}" --quiet; sleep 3
-want "mailboxes" "$(held mailboxes)" 1; want "the note" "$(wake g1 g2 g3 ann; state ann note)" acknowledged
+want "mailboxes" "$(held mailboxes)" 1
+# No guardian wakes first, since a quorum would close a gap that the import had opened.
 want "sync" "$(syncs ann)" 0; tail -1 sync.out | cut -c1-200
+want "the note" "$(wake g1 g2 g3 ann; state ann note)" acknowledged
 exit $BAD

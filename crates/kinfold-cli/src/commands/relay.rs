@@ -42,6 +42,8 @@ pub struct Run {
 
 impl Run {
     pub fn run(self, globals: &Globals) -> Result<()> {
+        // The library that writes a bucket's folder gives its files no mode of their own.
+        rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
         let mut options = options(self.config.as_deref(), globals)?;
         options.operator = self.operator.or(options.operator);
         options.admission = self.open.then_some(Admission::Open).or(options.admission);

@@ -28,20 +28,21 @@ impl Client {
     async fn read_marker(&self) -> Result<ObjectMeta, Trouble> {
         let store = self.objects().await?;
         let known = self.shared.marker.lock().clone();
-        let find = async {
-            // This costs a tenth of a listing.
-            if let Some(known) = known
-                && text_of(store, &known).await.is_ok()
-            {
-                return Ok(Some(known));
+        // This costs a tenth of a listing.
+        if let Some(known) = known {
+            let is_there = async { Ok(text_of(store, &known).await.is_ok()) };
+            if self.within(ANSWER_WAIT, is_there).await? {
+                return Ok(known);
             }
-            let all: Vec<_> = store.list(Some(&self.path("markers"))).try_collect().await?;
-            match all.into_iter().filter(super::is_relays).max_by_key(|it| it.last_modified) {
-                Some(newest) => text_of(store, &newest).await.map(|_| Some(newest)),
-                None => Ok(None),
-            }
-        };
-        self.within(ANSWER_WAIT, find).await?.ok_or(Trouble::Unmarked)
+        }
+        let markers = self.path("markers");
+        let all: Vec<_> =
+            self.await_answer(&markers, store.list(Some(&markers)).try_collect()).await?;
+        let newest = all.into_iter().filter(super::is_relays).max_by_key(|it| it.last_modified);
+        let newest = newest.ok_or(Trouble::Unmarked)?;
+        self.within(ANSWER_WAIT, text_of(store, &newest)).await?;
+        self.close_to_others().await;
+        Ok(newest)
     }
 
     /// Marks a bucket that has no marker, as that of the store with these generations.

@@ -31,7 +31,6 @@ mod writers;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -118,7 +117,7 @@ struct Shared {
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     put_wait: Mutex<Duration>,
     throttled_at: Mutex<Option<Instant>>,
-    /// The objects whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
+    /// The paths whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
     slow: Mutex<BTreeSet<Path>>,
     counts: Counts,
 }
@@ -357,8 +356,17 @@ impl Client {
                 },
             }
         };
+        self.await_answer(path, begin).await
+    }
+
+    /// Waits for the start of an answer about `path`, and longer if one has been late before.
+    async fn await_answer<T>(
+        &self,
+        path: &Path,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Trouble> {
         let wait = if self.shared.slow.lock().contains(path) { TRANSFER_WAIT } else { ANSWER_WAIT };
-        let begun = self.within(wait, begin).await;
+        let begun = self.within(wait, request).await;
         if matches!(begun, Err(Trouble::Silent)) {
             let slow = &mut *self.shared.slow.lock();
             if slow.len() >= SLOW_OBJECTS_MAX {
@@ -410,23 +418,6 @@ impl Client {
         };
         self.shared.counts.failures.fetch_add(1, Relaxed);
         Err(self.shared.failure.lock().insert(trouble).clone())
-    }
-
-    /// A crash leaves a folder with the half-written `NAME#1`, which no listing shows. Removing one
-    /// that is still being written only fails that write.
-    fn remove_unfinished(&self, under: &Path) {
-        let mut open = Vec::<PathBuf>::from_iter(
-            self.shared.options.folder.iter().map(|it| it.join(under.as_ref())),
-        );
-        while let Some(folder) = open.pop() {
-            for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
-                if entry.file_type().is_ok_and(|it| it.is_dir()) {
-                    open.push(entry.path());
-                } else if entry.file_name().as_encoded_bytes().contains(&b'#') {
-                    std::fs::remove_file(entry.path()).ok();
-                }
-            }
-        }
     }
 
     fn path(&self, rest: &str) -> Path {
@@ -505,8 +496,11 @@ impl Bucket for Client {
         self.check()?;
         let all = self.shared.runtime.block_on(self.all_under(&path))?;
         self.check()?;
-        self.remove_unfinished(&path);
         Ok(all.iter().filter_map(identify).map(|(_, name)| name).collect())
+    }
+
+    fn delete_unfinished(&self, id: JournalId) {
+        self.remove_unfinished(&self.journal_path(id), Duration::ZERO);
     }
 
     fn deletable(
@@ -534,11 +528,11 @@ impl Bucket for Client {
     }
 
     fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
-        // A version would stay, and no listing would show it again. A full bucket takes no probe, but must take deletes.
+        // A version would stay, and no listing would show it again.
         if !names.is_empty()
-            && self.shared.runtime.block_on(self.require_erasure()) == Err(Trouble::Versioned)
+            && let Err(trouble) = self.shared.runtime.block_on(self.require_erasure())
         {
-            return self.shared.refused_delete.note(Err(Trouble::Versioned));
+            return self.shared.refused_delete.note(Err(trouble));
         }
         self.remove_for_good(names.iter().map(|name| self.object_path(id, *name)))?;
         self.shared.counts.deletes.fetch_add(names.len() as u64, Relaxed);

@@ -1,6 +1,8 @@
 mod s3;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::sync::mpsc;
 
 use tempfile::TempDir;
@@ -215,4 +217,32 @@ fn a_cell_inherits_the_objects_of_the_disks_that_it_descends_from_and_a_trial_do
     assert_eq!(left_beside(&client, 11, &[12, 13]), [of_gone, of_twin, of_trial].into());
     assert_eq!(left_beside(&client, 4, &[3, 5]), [of_twin, of_trial].into());
     assert_eq!(fs::read_dir(folder.path("twins/met")).unwrap().count(), 7);
+}
+
+#[test]
+fn a_listing_spares_a_file_that_another_relay_is_writing() {
+    let folder = Folder::new();
+    let (client, name) = (&folder.open(ORIGINAL).client, format!("objects/01/{ID}/ab#1"));
+    folder.write(&name, "half");
+    let outlasts_a_sweep = || {
+        client.remove_unfinished(&client.slice_path(1), folder::ABANDONED_AGE);
+        folder.path(&name).exists()
+    };
+    assert_eq!((client.list(ID), outlasts_a_sweep()), (Ok(Vec::new()), true));
+    let file = fs::File::open(folder.path(&name)).unwrap();
+    file.set_modified(file.metadata().unwrap().modified().unwrap() - 2 * folder::ABANDONED_AGE)
+        .unwrap();
+    assert!(!outlasts_a_sweep());
+}
+
+#[test]
+fn no_other_user_can_enter_a_relays_part_of_a_folder() {
+    let folder = Folder::new();
+    let mode = || fs::metadata(folder.path("")).unwrap().permissions().mode() & 0o777;
+    folder.open(ORIGINAL);
+    assert_eq!(mode(), 0o700);
+    // As earlier releases have left it.
+    fs::set_permissions(folder.path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    folder.open(ORIGINAL);
+    assert_eq!(mode(), 0o700);
 }

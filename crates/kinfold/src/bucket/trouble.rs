@@ -4,11 +4,12 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 
 use kinfold_core::Miss;
+use kinfold_core::limits::HAUL_PAUSE_TENDINGS_MAX;
 use object_store::RetryError;
 use parking_lot::Mutex;
 
-/// A haul tries again within seconds. So after this long, nothing waits for the request that failed.
-const REFUSAL_AGE_MAX: Duration = Duration::from_secs(120);
+/// A haul would have tried again by now. So after this long, nothing waits for the request that failed.
+const REFUSAL_AGE_MAX: Duration = Duration::from_secs(3 * HAUL_PAUSE_TENDINGS_MAX as u64);
 
 /// The codes by which S3 says that a setting is wrong. Any other failure may pass by itself.
 const WRONG_KEY: [&str; 7] = [
@@ -111,7 +112,10 @@ impl From<object_store::Error> for Trouble {
             _ if code == "RequestTimeTooSkewed" => {
                 Self::Down(format!("{answer}. Check this machine's clock"))
             }
-            300..=405 => Self::Down(format!(
+            300..=399 => Self::Refused(format!(
+                "{answer}, and a redirect is not followed. Set `url` and `region` to the server that answers"
+            )),
+            400..=405 => Self::Down(format!(
                 "{answer}. If that lasts, check `url`, `region` and the access key"
             )),
             _ => Self::Down(answer),
@@ -159,6 +163,13 @@ mod tests {
     use rustls::pki_types::UnixTime;
 
     use super::*;
+
+    #[test]
+    fn a_refusal_outlasts_the_longest_pause_of_the_haul_that_waits() {
+        let pause = Duration::from_secs(HAUL_PAUSE_TENDINGS_MAX.into());
+        let then = Instant::now() - pause - super::super::TRANSFER_WAIT;
+        assert!(Refusal(Mutex::new(Some((Trouble::Versioned, then)))).get().is_some());
+    }
 
     #[test]
     fn a_certificate_that_is_only_out_of_date_is_no_wrong_setting() {

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use kinfold_core::{Bucket, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::folder::ABANDONED_AGE;
 use super::{Client, Trouble, User, identify};
 use crate::files::cannot;
 use crate::{Error, Result};
@@ -146,9 +147,11 @@ impl Client {
                 relay.mailboxes().note_listed(id, &names, relay.now())?;
             }
         }
-        self.remove_unfinished(&path);
+        self.remove_unfinished(&path, ABANDONED_AGE);
         if slice == 0 {
-            ["warrants", "waits"].into_iter().for_each(|it| self.remove_unfinished(&self.path(it)));
+            for folder in ["warrants", "waits"] {
+                self.remove_unfinished(&self.path(folder), ABANDONED_AGE);
+            }
         }
         Ok(())
     }

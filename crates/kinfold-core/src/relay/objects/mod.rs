@@ -65,6 +65,9 @@ pub trait Bucket: Send + Sync {
     /// All objects of one journal.
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss>;
 
+    /// Deletes what unfinished writes of this journal's objects have left, which no listing shows. Any that is under way fails.
+    fn delete_unfinished(&self, _id: JournalId) {}
+
     /// Those of `names` that a mailbox of `generation` may condemn and delete. The others are another store's.
     ///
     /// A whole cell gives the generations of its `twins`. It then inherits what its former disks and cells have written.

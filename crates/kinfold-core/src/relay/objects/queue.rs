@@ -6,7 +6,7 @@ use super::ObjectName;
 use super::doubt::Doubt;
 use super::ledger::WRITING_S_MAX;
 use crate::journal::{Away, Journal};
-use crate::limits::{BUCKET_CHORES_MAX, OBJECT_BYTES_MAX};
+use crate::limits::{BUCKET_CHORES_MAX, HAUL_PAUSE_TENDINGS_MAX, OBJECT_BYTES_MAX};
 use crate::{JournalId, Lane, LogId};
 
 /// A haul waits for this many tendings with no upload, so that objects are few and large.
@@ -159,7 +159,9 @@ impl Queue {
         if let Some(mut left) = left {
             self.add(id, |chore| {
                 chore.vain_tries = left.vain_tries.saturating_add(1);
-                chore.pause_tendings = 1 << chore.vain_tries.saturating_sub(QUICK_TRIES).min(7);
+                let doubled =
+                    2u8.saturating_pow(chore.vain_tries.saturating_sub(QUICK_TRIES).into());
+                chore.pause_tendings = doubled.min(HAUL_PAUSE_TENDINGS_MAX);
                 chore.lists |= left.lists;
                 chore.lost.append(&mut left.lost);
                 chore.unread.append(&mut left.unread);

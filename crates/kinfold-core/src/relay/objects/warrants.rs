@@ -19,7 +19,8 @@ use crate::limits::{PATROL_PAUSE_S_MAX, WARRANT_WAIT_S};
 use crate::relay::{Mailboxes, lock};
 use crate::{Hash, JournalId, Result, Time};
 
-/// The pauses grow from this, so that a relay that restarts often still counts most of its time.
+/// The pauses grow from this after a start, so that a relay that restarts often still counts most of its time.
+/// They do so again when patrols begin to fail.
 const PAUSE_MS_MIN: u64 = 5_000;
 /// A store compares each warrant with its notes once in this long. A pause of the relay counts for no more than this.
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -40,9 +41,11 @@ type Waits = BTreeMap<u64, u64>;
 
 #[derive(Default)]
 pub(super) struct Patrol {
-    /// When the first patrol began, and when the next is due, by the monotonic clock.
-    first_ms: Option<u64>,
+    /// Since when the pauses have grown, and when the next patrol is due, by the monotonic clock.
+    growing_since_ms: Option<u64>,
     due_ms: u64,
+    /// Whether the last one left some of its work undone.
+    has_failed: bool,
     /// When the last one had read the bucket, unless it failed to.
     read_ms: Option<u64>,
     waits: Waits,
@@ -66,48 +69,61 @@ impl Mailboxes {
             patrol.read_ms = None;
             return Ok(());
         }
-        if !patrol.falls_due(clock().monotonic_ms) {
-            return Ok(());
+        if clock().monotonic_ms >= patrol.due_ms {
+            let is_done = self.go_through_warrants(&mut patrol, &**bucket, clock)?;
+            patrol.book_next(is_done, clock().monotonic_ms);
         }
+        Ok(())
+    }
+
+    /// Says whether it has done all of that.
+    fn go_through_warrants(
+        &self,
+        patrol: &mut Patrol,
+        bucket: &dyn Bucket,
+        clock: &dyn Fn() -> Time,
+    ) -> Result<bool> {
         // A twin that is away or unsure could not object.
         let is_whole = self.is_cell_whole();
         let is_watched = |id| self.twins.is_none() || (is_whole && self.leads_alone(id));
-        let Ok(warrants) = patrol.count(&**bucket, clock, is_watched) else { return Ok(()) };
+        let Ok((warrants, mut is_done)) = patrol.count(bucket, clock, is_watched) else {
+            return Ok(false);
+        };
         for of_one in warrants.chunk_by(|one, next| one.journal == next.journal) {
             let id = of_one[0].journal;
             if self.is_foreign(id) || of_one.iter().all(|it| patrol.has_compared(it)) {
                 continue;
             }
-            let haul = Haul { relay: self, bucket: &**bucket, id, clock };
+            let haul = Haul { relay: self, bucket, id, clock };
             match haul.judge(of_one, |it| patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000) {
                 Ok(()) => of_one.iter().for_each(|it| patrol.note_compared(it)),
-                Err(Halt::Later) => {}
+                Err(Halt::Later) => is_done = false,
                 Err(Halt::Failed(error)) => return Err(error),
             }
             self.shrink(clock())?;
         }
-        Ok(())
+        Ok(is_done)
     }
 }
 
 impl Patrol {
-    fn falls_due(&mut self, now_ms: u64) -> bool {
-        let run_ms = now_ms.saturating_sub(*self.first_ms.get_or_insert(now_ms));
-        let is_due = now_ms >= self.due_ms;
-        if is_due {
-            self.due_ms = now_ms + (run_ms / 2).clamp(PAUSE_MS_MIN, PATROL_PAUSE_S_MAX * 1000);
+    fn book_next(&mut self, is_done: bool, now_ms: u64) {
+        let had_failed = std::mem::replace(&mut self.has_failed, !is_done);
+        if !is_done && !had_failed {
+            self.growing_since_ms = None;
         }
-        is_due
+        let grown_ms = now_ms.saturating_sub(*self.growing_since_ms.get_or_insert(now_ms));
+        self.due_ms = now_ms + (grown_ms / 2).clamp(PAUSE_MS_MIN, PATROL_PAUSE_S_MAX * 1000);
     }
 
     /// Lists the warrants in order, and brings their waits up to date, here and in the bucket. Time passes only for
-    /// the journals that are watched.
+    /// the journals that are watched. It also says whether the bucket has taken the waits.
     fn count(
         &mut self,
         bucket: &dyn Bucket,
         clock: &dyn Fn() -> Time,
         is_watched: impl Fn(JournalId) -> bool,
-    ) -> Result<Vec<Warrant>, Miss> {
+    ) -> Result<(Vec<Warrant>, bool), Miss> {
         let since = |then_ms| clock().monotonic_ms.saturating_sub(then_ms).min(DAY_MS);
         let passed_ms = self.read_ms.take().map_or(0, since);
         let mut warrants = bucket.warrants(None)?;
@@ -125,10 +141,8 @@ impl Patrol {
         };
         self.waits = warrants.iter().map(|it| (it.key(), wait_ms(it))).collect();
         self.compared.retain(|key, _| self.waits.contains_key(key));
-        if self.waits.is_empty() || bucket.add_waits(seal(&self.waits)).is_ok() {
-            bucket.remove_waits(&numbers).ok();
-        }
-        Ok(warrants)
+        let is_kept = self.waits.is_empty() || bucket.add_waits(seal(&self.waits)).is_ok();
+        Ok((warrants, is_kept && bucket.remove_waits(&numbers).is_ok()))
     }
 
     fn wait_ms(&self, warrant: &Warrant) -> u64 {
@@ -161,6 +175,7 @@ impl Haul<'_> {
         if !strays.is_empty() {
             self.bucket.delete(self.id, strays)?;
         }
+        self.bucket.delete_unfinished(self.id);
         Ok(self.bucket.withdraw(&self.bucket.warrants(Some(self.id))?)?)
     }
 

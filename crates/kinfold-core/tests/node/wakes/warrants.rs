@@ -181,3 +181,19 @@ fn a_store_carries_out_no_warrant_for_another_stores_object() {
     other.run_days(9);
     assert!(other.bucket.state().warrants.len() == 1 && !other.has_deleted());
 }
+
+#[test]
+fn a_patrol_that_fails_is_tried_again_within_seconds_and_then_ever_more_rarely() {
+    let (_, mut trial) = original_and_trial();
+    let has_patrolled = |trial: &mut Store, is_failing, seconds| {
+        trial.bucket.state().hides_names = is_failing;
+        let before = trial.bucket.state().waits.clone();
+        trial.pass(seconds);
+        trial.bucket.state().waits != before
+    };
+    assert!(has_patrolled(&mut trial, false, DAY_S) && !has_patrolled(&mut trial, false, 5));
+    assert!(!has_patrolled(&mut trial, true, DAY_S) && has_patrolled(&mut trial, false, 5));
+    assert!(has_patrolled(&mut trial, false, DAY_S));
+    (0..2).for_each(|_| assert!(!has_patrolled(&mut trial, true, HOUR_S)));
+    assert!(!has_patrolled(&mut trial, false, 5) && has_patrolled(&mut trial, false, 600));
+}

@@ -17,8 +17,9 @@ struct Server {
     paging: Paging,
     /// Whether it has a deleted object's version.
     keeps_versions: bool,
-    /// How long it takes to begin an answer about an object.
+    /// How long it takes to begin an answer about an object, and a listing of the markers.
     delay: Duration,
+    marker_delay: Duration,
     /// How long it takes to read each MiB of a request.
     pace: Duration,
     /// If set, it heeds ranges, and breaks off each answer about an object after so many bytes, or at this offset.
@@ -91,6 +92,8 @@ impl Server {
         );
         if head[0].contains("/objects/") {
             std::thread::sleep(self.delay);
+        } else if head[0].contains("markers") && head[0].contains("prefix=") {
+            std::thread::sleep(self.marker_delay);
         }
         // The client may have given up.
         stream.write_all(answer.as_bytes()).ok();
@@ -158,6 +161,7 @@ fn only_an_answer_that_names_a_wrong_setting_is_a_refusal() {
         (404, "NoSuchBucket", true),
         (400, "AuthorizationHeaderMalformed", true),
         (301, "PermanentRedirect", true),
+        (307, "TemporaryRedirect", true),
     ] {
         server.lock().fault = Some(("", status, code));
         let trouble = bucket.client.check().unwrap_err();
@@ -326,6 +330,25 @@ fn an_object_waits_to_be_deleted_while_versioning_is_on() {
     };
     assert_eq!(delete(true), (false, Some(Trouble::Versioned), vec![name]));
     assert_eq!(delete(false), (true, None, Vec::new()));
+}
+
+#[test]
+fn an_object_waits_to_be_deleted_while_no_probe_shows_that_versioning_is_off() {
+    let (server, OpenBucket { client, .. }) = &Server::start();
+    let name = put(client, ORIGINAL).unwrap();
+    *client.shared.keeps_versions.blocking_lock() = None;
+    server.lock().keeps_versions = true;
+    server.lock().fault = Some(("PUT", 503, "SlowDown"));
+    assert!(client.delete(ID, &[name]).is_err() && client.fault().is_some());
+    assert_eq!(client.list(ID).unwrap(), [name]);
+}
+
+#[test]
+fn a_search_for_the_marker_that_was_late_once_waits_longer() {
+    let (server, marked) = Server::start();
+    server.lock().marker_delay = ANSWER_WAIT + Duration::from_millis(100);
+    let restarted = OpenBucket::new(&marked.client.shared.options, KEY).unwrap();
+    assert_eq!(restarted.client.check().or_else(|_| restarted.client.check()), Ok(()));
 }
 
 /// The resolver is the test's own, and its last answer serves all requests.
