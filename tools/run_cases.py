@@ -30,11 +30,11 @@ FAILED = "FAILED"
 OPEN_VERDICTS: dict[int | None, str] = {0: "passed this time", 1: "failed as expected"}
 # How long each case takes, so that the longest start first. A case that is not listed goes before those.
 TIMES = ROOT / "tools/cases/seconds.json"
-RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
+RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "cells"]
 
 
 def variable(release: str) -> str:
-    return f"KINFOLD_{release.replace('.', '')}"
+    return f"KINFOLD_{release.replace('.', '').upper()}"
 
 
 def earlier_releases(case: Path) -> tuple[list[str], list[str]]:

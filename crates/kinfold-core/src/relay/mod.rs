@@ -28,6 +28,7 @@ mod passes;
 mod push;
 mod quorum_waits;
 mod refill;
+mod revision;
 mod seats;
 mod slip;
 mod stake;
@@ -61,6 +62,7 @@ pub use self::push::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, Waking,
 };
+pub use self::revision::Revision;
 pub use self::twins::backups;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use self::twins::messages_about_objects;

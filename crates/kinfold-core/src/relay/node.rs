@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
+use super::Revision;
 use super::commits::Joined;
 use super::forwarding::{Exchange, LegEvent};
 use super::mailbox::Replica;
@@ -205,7 +206,12 @@ impl RelayNode {
 
     /// Takes a link to the twin in `site`, in place of any earlier one on that lane.
     pub fn twin_up(&mut self, site: Site, lane: TwinLane) {
-        let link = TwinLink::new(&self.mailboxes, (site, lane), None, self.now);
+        self.twin_up_in(Revision::OWN, site, lane);
+    }
+
+    /// The same if the twin may run another release.
+    pub fn twin_up_in(&mut self, revision: Revision, site: Site, lane: TwinLane) {
+        let link = TwinLink::new(&self.mailboxes, (site, lane, revision), None, self.now);
         self.twin_links.insert((site, lane), link);
     }
 

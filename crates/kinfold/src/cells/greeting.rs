@@ -6,8 +6,8 @@
 use std::io;
 
 use kinfold_core::layout::Layout;
-use kinfold_core::{Hash, TwinLane};
-use serde::{Deserialize, Serialize};
+use kinfold_core::{Hash, Revision, TwinLane};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::net::{Connection, Reader};
 
@@ -38,11 +38,23 @@ pub struct Greeting {
     pub purpose: Purpose,
     pub layout_number: u64,
     layout: Hash,
+    /// It follows the rest, where a relay of the first revision neither writes nor reads anything.
+    #[serde(deserialize_with = "revision_if_any")]
+    pub revision: Revision,
+}
+
+fn revision_if_any<'de, D: Deserializer<'de>>(rest: D) -> Result<Revision, D::Error> {
+    Ok(Revision::deserialize(rest).unwrap_or(Revision::FIRST))
 }
 
 impl Greeting {
     pub fn new(purpose: Purpose, layout: &Layout) -> Self {
-        Self { purpose, layout_number: layout.number(), layout: layout.digest() }
+        Self {
+            purpose,
+            layout_number: layout.number(),
+            layout: layout.digest(),
+            revision: Revision::OWN,
+        }
     }
 
     /// Returns once it has left, so the other side learns of it even if nothing follows.

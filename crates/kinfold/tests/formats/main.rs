@@ -391,5 +391,5 @@ fn what_0_7_0_wrote_gets_versions_that_it_refuses() {
     let mut phone = open(&owner, Opening::InPlace);
     phone.put(&"note".into(), b"new").unwrap();
     phone.close().unwrap();
-    assert_eq!(versions(), (3, 4));
+    assert_eq!(versions(), (4, 4));
 }

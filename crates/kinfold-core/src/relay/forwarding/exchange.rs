@@ -68,7 +68,8 @@ impl Exchange {
 
     pub fn trunk_up(&mut self, far: PeerKey) {
         let layout = self.forwarder.layout();
-        let trunk = |post| (far, Trunk::new(&self.forwarder, (post, &layout), None));
+        let trunk =
+            |post| (far, Trunk::new(&self.forwarder, (post, &layout, crate::Revision::OWN), None));
         self.trunks.extend(layout.relay_with(far).map(trunk));
     }
 

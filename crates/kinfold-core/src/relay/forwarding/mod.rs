@@ -113,7 +113,7 @@ enum Errand {
 }
 
 /// Whether a relay takes new legs. The least ready comes first.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Readiness {
     #[default]
     None,

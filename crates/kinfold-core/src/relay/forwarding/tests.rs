@@ -52,7 +52,11 @@ impl Rig {
     fn connect(&mut self, relay: usize) {
         let trunk = |[near, far]: [usize; 2]| {
             let far = &self.forwarders[far];
-            Trunk::new(&self.forwarders[near], (&far.own, &far.layout()), None)
+            Trunk::new(
+                &self.forwarders[near],
+                (&far.own, &far.layout(), crate::Revision::OWN),
+                None,
+            )
         };
         self.trunks.insert(relay, [[FRONT, relay], [relay, FRONT]].map(trunk));
         self.pump();
@@ -182,7 +186,11 @@ fn a_leg_that_fails_ends_the_link_and_the_next_goes_to_a_twin() {
 fn a_relay_that_is_catching_up_gets_no_leg_while_a_twin_is_sure_and_two_share_its_phones() {
     let rig = Rig::new();
     let routes_after = |relay: usize, readiness: Readiness| {
-        rig.trunks[&relay][0].receive(&crate::ids::encode(&(4u8, readiness)));
+        rig.trunks[&relay][0].receive(match readiness {
+            Readiness::None => &[4, 0],
+            Readiness::Sure => &[4, 1],
+            Readiness::Unsure => &[6],
+        });
         let route = |phone| rig.forwarders[FRONT].route_of(PeerKey([phone; 32]), 1, rig.now);
         [2, 3].map(|phone| route(phone).unwrap().key.0[0])
     };

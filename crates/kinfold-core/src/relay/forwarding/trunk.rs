@@ -14,6 +14,7 @@ use super::{Call, Errand, Forwarder, Pipe, Readiness};
 use crate::ids::encode_into;
 use crate::layout::{Layout, Post};
 use crate::limits::FRAME_BYTES_FULL;
+use crate::relay::Revision;
 use crate::relay::{CELL_WAIT_MS, lock};
 use crate::{PeerKey, Time};
 
@@ -29,6 +30,8 @@ const AVOID_AFTER_MS: u64 = 750;
 pub struct Trunk {
     forwarder: Arc<Forwarder>,
     far: PeerKey,
+    /// That of the far side.
+    revision: Revision,
     shared: Arc<Shared>,
 }
 
@@ -104,8 +107,10 @@ enum TrunkMessage<'a> {
     Taken(u64, u64),
     Close(u64),
     /// Whether the sender takes new legs. It is also the reply to a ping.
-    Serves(Readiness),
+    Serves(bool),
     Ping,
+    /// The same as `Serves(true)` from a relay that is [unsure](Readiness::Unsure).
+    ServesUnsure,
 }
 
 impl Trunk {
@@ -113,7 +118,7 @@ impl Trunk {
     /// `waker` is woken when it has a frame to send, or has ended.
     pub fn new(
         forwarder: &Arc<Forwarder>,
-        (far, layout): (&Post, &Layout),
+        (far, layout, revision): (&Post, &Layout, Revision),
         waker: Option<Waker>,
     ) -> Self {
         let state = State { next_leg: (forwarder.own.key < far.key).into(), ..State::default() };
@@ -126,7 +131,7 @@ impl Trunk {
             older.close(TrunkEnd::Replaced);
         }
         drop(trunks);
-        Self { forwarder: forwarder.clone(), far: far.key, shared }
+        Self { forwarder: forwarder.clone(), far: far.key, revision, shared }
     }
 
     /// Takes one frame, and returns the work that it brings.
@@ -162,7 +167,13 @@ impl Trunk {
         if std::mem::take(&mut state.owes_reply)
             | (state.told_serves.replace(serves) != Some(serves))
         {
-            encode_into(&mut out, &TrunkMessage::Serves(serves));
+            let message = match serves {
+                Readiness::Unsure if self.revision >= Revision::SECOND => {
+                    TrunkMessage::ServesUnsure
+                }
+                _ => TrunkMessage::Serves(serves > Readiness::None),
+            };
+            encode_into(&mut out, &message);
         }
         let before = out.len();
         while out.len() < FRAME_BYTES_FULL
@@ -241,7 +252,9 @@ impl Trunk {
                 state.legs.get(&number).inspect(|leg| leg.pipe.note_taken(taken));
             }
             TrunkMessage::Close(number) => drop(state.legs.remove(&number)),
-            TrunkMessage::Serves(serves) => state.far_serves = serves,
+            TrunkMessage::Serves(false) => state.far_serves = Readiness::None,
+            TrunkMessage::Serves(true) => state.far_serves = Readiness::Sure,
+            TrunkMessage::ServesUnsure => state.far_serves = Readiness::Unsure,
             TrunkMessage::Ping => {
                 state.owes_reply = true;
                 self.shared.wake();
@@ -358,4 +371,10 @@ impl Wake for Alarm {
     fn wake(self: Arc<Self>) {
         self.0.add(self.1);
     }
+}
+
+#[test]
+fn a_trunk_of_the_first_revision_says_whether_it_serves_by_these_bytes() {
+    let said = [false, true].map(|it| crate::ids::encode(&TrunkMessage::Serves(it)));
+    assert_eq!(said, [[4, 0], [4, 1]]);
 }

@@ -10,7 +10,7 @@ use crate::journal::Journal;
 use crate::relay::idle::Idle;
 use crate::relay::objects::{Spot, set_aside_from};
 use crate::relay::slip::{RuledOut, Slip};
-use crate::relay::{BanOrder, Mailboxes, forgetting};
+use crate::relay::{BanOrder, Mailboxes, Revision, forgetting};
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, proposed_phones};
 use crate::wire::Message;
@@ -90,7 +90,11 @@ impl Mailbox {
         (journal, rows): (&mut Journal, &mut Rows),
         (relay, now): (&Mailboxes, Time),
     ) -> Result<()> {
-        let is_calm = |_: &InCell| relay.is_cell_whole() && relay.leads_alone(self.id);
+        let is_calm = |_: &InCell| {
+            relay.is_cell_whole()
+                && relay.leads_alone(self.id)
+                && relay.twins_know(Revision::SECOND)
+        };
         let Some(cell) = InCell::of(relay, now).filter(is_calm) else { return Ok(()) };
         let goods = goods_digest(journal, rows)?;
         self.change_goods((journal, rows), cell, |slip| slip.mark_idle(goods, cell.author()))
@@ -98,10 +102,14 @@ impl Mailbox {
 
     /// Call it when a member asks or gives anything. It hears no reply until a twin knows of a recent use too.
     pub(super) fn note_use(&mut self, rows: &mut Rows, cell: InCell) -> Result<()> {
-        if Idle::is_known(rows, cell.now)? && Slip::load(rows)?.lapse.is_called_off() {
+        let lapse = Slip::load(rows)?.lapse;
+        if Idle::is_known(rows, cell.now)? && lapse.is_called_off() {
             return Ok(());
         }
-        self.change_slip(rows, cell, |slip| slip.lapse.call_off())?;
+        // Otherwise a twin may be unable to read the slip. Nothing lapses without this relay's own mark.
+        if !lapse.is_untouched() || cell.relay.twins_know(Revision::SECOND) {
+            self.change_slip(rows, cell, |slip| slip.lapse.call_off())?;
+        }
         Idle::note_use(rows, cell.now)
     }
 

@@ -3,7 +3,7 @@
 //! Each relay that finds it idle, by its own steady time, **marks** the goods that it holds. Once all three have marked
 //! the same, those **lapse**. Any use calls that off, and a relay that holds anything else drops nothing.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::layout::Site;
 use crate::wire::Digest;
@@ -30,6 +30,15 @@ enum Stage {
 }
 
 impl Lapse {
+    pub fn is_untouched(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Reads the end of a slip, which may have nothing left.
+    pub(super) fn read_if_any<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(rest).unwrap_or_default())
+    }
+
     /// Notes that the relay in `site` finds these `goods` idle. Returns whether they lapse by that.
     pub(super) fn mark(&mut self, site: Site, goods: Digest) -> bool {
         let own = 1 << site.index();

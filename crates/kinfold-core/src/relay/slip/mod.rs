@@ -41,7 +41,6 @@ use crate::{Hash, Pass, PeerKey, Result};
 pub(super) struct Slip {
     pub gaps: Filling,
     pub breaks: Breaks,
-    pub lapse: Lapse,
     /// Unless no device is known to have asked since the goods last lapsed.
     pub device: Option<DeviceUse>,
     /// The newest list that any of the three has taken into account.
@@ -56,6 +55,9 @@ pub(super) struct Slip {
     set_aside: (u64, Spot),
     /// A bit for each of the journal's mailboxes on old relays that has been [vouched](Self::vouch) for. The rest come with any.
     vouched: u8,
+    /// It is left out until it first changes, so that a twin of the first revision reads the slip, and has the same digest.
+    #[serde(skip_serializing_if = "Lapse::is_untouched", deserialize_with = "Lapse::read_if_any")]
+    pub lapse: Lapse,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,19 +105,21 @@ impl Slip {
         self.bans = self.bans.max(other.bans);
         self.fresh_starts = self.fresh_starts.max(other.fresh_starts);
         self.set_aside = self.set_aside.max(other.set_aside);
-        self.add_vouched(other.vouched);
+        self.add_vouched(other.vouched, other.vouched == u8::MAX);
     }
 
     /// Notes which of the journal's `old_mailboxes` can have no mail that this one lacks. Once that holds for all, the
     /// mailbox counts as founded.
     pub fn vouch(&mut self, old_mailboxes: &[PeerKey], is_in: impl Fn(PeerKey) -> bool) {
         let others = (0..).zip(old_mailboxes).filter(|(_, key)| !is_in(**key));
-        self.add_vouched(others.fold(u8::MAX, |bits, (place, _)| bits & !(1 << place)));
+        self.add_vouched(others.fold(u8::MAX, |bits, (place, _)| bits & !(1 << place)), false);
     }
 
-    fn add_vouched(&mut self, bits: u8) {
+    /// Bits that were complete before have had their founding, perhaps in an earlier generation.
+    fn add_vouched(&mut self, bits: u8, were_complete: bool) {
+        let was_complete = were_complete || self.vouched == u8::MAX;
         self.vouched |= bits;
-        if self.vouched == u8::MAX {
+        if self.vouched == u8::MAX && !was_complete {
             // A later generation may have lost saves that no old relay has seen.
             self.gaps.found(IMPORT_GENERATION);
         }

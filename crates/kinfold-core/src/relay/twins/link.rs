@@ -10,7 +10,7 @@ use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
 use crate::relay::stake::Settled;
-use crate::relay::{Mailboxes, lock};
+use crate::relay::{Mailboxes, Revision, lock};
 use crate::{JournalId, Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.
@@ -43,6 +43,9 @@ pub enum TwinEnd {
     /// The twin speaks this version, and this relay does not.
     #[error("the twin speaks version {0} of the protocol between twins")]
     OtherVersion(u32),
+    /// It is of the other cell of a move, and could not read all that it would be given.
+    #[error("it runs an earlier release, and the move waits until it is upgraded")]
+    EarlierRelease,
     /// It is not the twin or the lane that the link was made for.
     #[error("the other end is not this relay's twin in that site")]
     NoTwin,
@@ -78,7 +81,7 @@ impl TwinLink {
     /// a frame to send, or has ended.
     pub fn new(
         relay: &Arc<Mailboxes>,
-        (site, lane): (Site, TwinLane),
+        (site, lane, revision): (Site, TwinLane, Revision),
         waker: Option<Waker>,
         now: Time,
     ) -> Self {
@@ -88,7 +91,7 @@ impl TwinLink {
             lane => (Peer::Twin(site), lane),
         };
         let link = Self { relay: relay.clone(), site, peer, lane, end, gifts, inflow };
-        if let Err(end) = link.open(waker, now) {
+        if let Err(end) = link.open(revision, waker, now) {
             link.end.get_or_init(|| end);
         }
         link
@@ -191,8 +194,12 @@ impl TwinLink {
         self.with_state(|_, state| state.peer(self.peer).map(work))?
     }
 
-    fn open(&self, waker: Option<Waker>, now: Time) -> Result<(), TwinEnd> {
+    fn open(&self, revision: Revision, waker: Option<Waker>, now: Time) -> Result<(), TwinEnd> {
         let twins = self.relay.twins.as_ref().ok_or(TwinEnd::NoTwin)?;
+        // The slips that it would be given may have lapses already.
+        if self.peer == Peer::Other(self.site) && revision < Revision::SECOND {
+            return Err(TwinEnd::EarlierRelease);
+        }
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
         let Membership { layout, cell, site } = twins.membership();
@@ -202,6 +209,7 @@ impl TwinLink {
         let hello = TwinMessage::Hello(hello, origin, generation);
         let twin = state.peer(self.peer).ok_or(TwinEnd::NoTwin)?;
         twin.end_link(self.lane, TwinEnd::Replaced);
+        twin.revision = Some(revision);
         let (quiet_ms, frames, bytes, is_greeted) = Default::default();
         let (opened_ms, end) = (now.monotonic_ms, self.end.clone());
         twin.links.insert(

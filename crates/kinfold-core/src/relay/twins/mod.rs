@@ -143,6 +143,8 @@ struct Twin {
     links: BTreeMap<TwinLane, link::Outbox>,
     /// That of its disk, as of its last greeting.
     generation: Option<u64>,
+    /// That of its program, as of its last link in this run.
+    revision: Option<super::Revision>,
     pulls: BTreeMap<JournalId, pulls::Pull>,
     /// What it may be told after this relay's next commit, and after the one that runs.
     unsynced: Vec<wire::Holds>,

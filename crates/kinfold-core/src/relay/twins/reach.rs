@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::wire::{Report, TwinMessage};
 use super::{Certainty, State, Twin, TwinLane, TwinLink, Twins};
 use crate::Time;
-use crate::relay::{CELL_WAIT_MS, Mailboxes, lock};
+use crate::relay::{CELL_WAIT_MS, Mailboxes, Revision, lock};
 
 /// A link whose twin has owed a reply for this long ends, so that it is dialled again.
 const SILENT_MS_MAX: u64 = 10_000;
@@ -59,6 +59,12 @@ impl Mailboxes {
             (state.disk.certainty == Certainty::Sure && state.disk.damaged.is_empty())
                 && state.twins.values().all(Twin::is_sure_and_in_reach)
         })
+    }
+
+    /// Whether both twins are known to understand what came with `revision`.
+    pub(in crate::relay) fn twins_know(&self, revision: Revision) -> bool {
+        let knows = |twin: &Twin| twin.revision >= Some(revision);
+        self.twins.as_ref().is_none_or(|twins| twins.state().twins.values().all(knows))
     }
 
     /// Whether this relay and a twin in reach are sure, if it has twins. That may be a moment old, so no answer rests on it.

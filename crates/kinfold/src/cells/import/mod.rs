@@ -120,7 +120,10 @@ impl Import {
         let mut progress = |what: &str| tell(ImportNews::Progress(what));
         let awaiting = operator.await_imports((key, &source.relays), source.bytes, &mut progress);
         let claim = runtime.block_on(awaiting)?;
-        let unproven = if is_final { source.claim(claim, self.refill)? } else { None };
+        let unproven = match claim.filter(|_| is_final) {
+            Some(claim) => source.claim(claim, self.refill)?,
+            None => is_final.then_some(Unproven::NoClaim),
+        };
         if unproven == Some(Unproven::BrokenClaim) {
             // Any journal may have had saves elsewhere since, and an earlier run may have vouched for it.
             operator.layout =
@@ -240,7 +243,10 @@ impl Operator {
         progress: impl FnMut(&str),
     ) -> Result<String> {
         let key = self.layout.service();
-        self.await_imports((key, &keys_of_service(key, relays)?), 0, progress).await.map(claim_sql)
+        let claim = self.await_imports((key, &keys_of_service(key, relays)?), 0, progress).await?;
+        let why =
+            "an earlier release began this import, so it has no claim: end it with `--refill`";
+        claim.map(claim_sql).ok_or_else(|| Error::Refused(why.into()))
     }
 
     /// Returns the claim on `key`, which is among `keys`. It takes no lock if the layout names them all, so it needs no
@@ -250,7 +256,7 @@ impl Operator {
         (key, keys): (PeerKey, &BTreeSet<PeerKey>),
         bytes: u64,
         progress: impl FnMut(&str),
-    ) -> Result<Hash> {
+    ) -> Result<Option<Hash>> {
         let reports = self.status().await;
         self.follow(&reports);
         // The cells may have much of it already, so this refuses only what would not fit if they were empty.
@@ -268,6 +274,6 @@ impl Operator {
         if keys.iter().any(|key| !self.layout.imports(*key)) {
             self.layout = self.carry_out(Goal::Await(keys.clone()), progress).await?;
         }
-        self.layout.claim_on(key).ok_or_else(|| Error::Invalid(format!("{key} is no old relay")))
+        Ok(self.layout.claim_on(key))
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold_core::layout::{Kept, Layout, Post};
-use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Time, TwinLane};
+use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Revision, Time, TwinLane};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -179,7 +179,7 @@ impl Context {
                     let theirs =
                         Greeting::new(lane.purpose, &view.layout).exchange(&mut reader).await?;
                     self.agree((&view.layout, theirs), &mut reader).await?;
-                    self.pump((&mut turn, &view.layout), reader).await
+                    self.pump((&mut turn, &view.layout, theirs.revision), reader).await
                 };
                 connection.run(talk).await
             };
@@ -223,7 +223,7 @@ impl Context {
             let lane = lanes.all().find(|it| (it.relay.key, it.purpose) == (peer, theirs.purpose));
             turn = lane.map(Lane::begin);
             self.agree((layout, theirs), &mut reader).await?;
-            self.pump((turn.as_mut().ok_or_else(refusal)?, layout), reader).await
+            self.pump((turn.as_mut().ok_or_else(refusal)?, layout, theirs.revision), reader).await
         };
         let Err(error) = connection.run(talk).await;
         match turn {
@@ -235,12 +235,12 @@ impl Context {
     /// `layout` is the one that both sides have named.
     async fn pump(
         &self,
-        (turn, layout): (&mut Turn, &Layout),
+        (turn, layout, revision): (&mut Turn, &Layout, Revision),
         reader: Reader,
     ) -> io::Result<Infallible> {
         match turn.purpose() {
-            Purpose::Twin(lane) => twin::pump(self, (turn, lane), reader).await,
-            Purpose::Trunk => trunk::pump(self, (turn, layout), reader).await,
+            Purpose::Twin(lane) => twin::pump(self, (turn, lane, revision), reader).await,
+            Purpose::Trunk => trunk::pump(self, (turn, layout, revision), reader).await,
             Purpose::Status
             | Purpose::Command
             | Purpose::Layout

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use kinfold_core::Trunk;
 use kinfold_core::layout::Layout;
+use kinfold_core::{Revision, Trunk};
 use tokio::time::{Instant, sleep_until};
 
 use super::Context;
@@ -24,13 +24,14 @@ const BEAT: Duration = Duration::from_millis(250);
 /// Runs until the connection or the trunk ends, and says why.
 pub async fn pump(
     context: &Context,
-    (turn, layout): (&mut Turn, &Layout),
+    (turn, layout, revision): (&mut Turn, &Layout, Revision),
     mut reader: Reader,
 ) -> io::Result<Infallible> {
     let Context { service, opening, .. } = context;
     let (bell, connection) = (Arc::<Bell>::default(), reader.connection.clone());
     let forwarder = opening.forwarder.as_ref().ok_or(io::ErrorKind::Unsupported)?;
-    let trunk = Trunk::new(forwarder, (turn.relay(), layout), Some(Waker::from(bell.clone())));
+    let trunk =
+        Trunk::new(forwarder, (turn.relay(), layout, revision), Some(Waker::from(bell.clone())));
     turn.succeed(&connection);
     let read = async {
         loop {

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::Waker;
 
-use kinfold_core::{TwinLane, TwinLink};
+use kinfold_core::{Revision, TwinLane, TwinLink};
 use tokio::task::JoinHandle;
 
 use super::Context;
@@ -19,14 +19,14 @@ use crate::relay::guest::{Bell, Watched, commit_if_due};
 /// Runs until the connection or the link ends, and says why.
 pub async fn pump(
     context: &Context,
-    (turn, lane): (&mut Turn, TwinLane),
+    (turn, lane, revision): (&mut Turn, TwinLane, Revision),
     reader: Reader,
 ) -> io::Result<Infallible> {
     let (bell, connection) = (Arc::<Bell>::default(), reader.connection.clone());
     let (waker, now) = (Waker::from(bell.clone()), context.service.clock.now());
     let link = Arc::new(TwinLink::new(
         &context.opening.mailboxes,
-        (turn.relay().site, lane),
+        (turn.relay().site, lane, revision),
         Some(waker),
         now,
     ));

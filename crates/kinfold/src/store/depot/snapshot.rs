@@ -22,7 +22,8 @@ const FILE: &str = "index";
 const UNFINISHED: &str = "index.unfinished";
 const MAGIC: &[u8; 8] = b"KFDEPOT\n";
 /// The version of the depot's files. Versions 1 and 2 have no digests, in frames or in records.
-const FORMAT: u32 = 3;
+/// Version 4 differs from 3 in its rows, which an earlier release would take for damaged.
+const FORMAT: u32 = 4;
 const FRAME_BINS_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -63,13 +64,13 @@ impl Snapshot {
     pub fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<Self>, DiskError> {
         let bytes = sectors.read_file(&folder.path().join(FILE))?;
         let (mut snapshot, mut rest, mut is_damaged) = (None, &bytes[..], false);
-        let mut last_shard = None;
+        let mut lacks_last_shard = false;
         while !rest.is_empty() {
             let Some(frame) = take_frame(&mut rest)? else {
                 is_damaged = true;
                 continue;
             };
-            last_shard = Some(frame.shard);
+            lacks_last_shard = frame.format >= 3 && frame.shard != u8::MAX;
             let Self { shards, .. } = snapshot.get_or_insert_with(|| Self {
                 salt: frame.salt,
                 shards: vec![(Shard::new(), frame.start); SHARDS],
@@ -82,8 +83,7 @@ impl Snapshot {
             *end = frame.end;
         }
         // Since version 3 the last shard always has a frame, so a file that was cut between two shows that.
-        let is_cut = |it: &Self| !it.is_old && last_shard != Some(u8::MAX);
-        Ok(snapshot.map(|it| Self { is_damaged: is_damaged || is_cut(&it), ..it }))
+        Ok(snapshot.map(|it| Self { is_damaged: is_damaged || lacks_last_shard, ..it }))
     }
 
     /// Writes an earlier release's file again, so that this release alone opens the depot. A full disk

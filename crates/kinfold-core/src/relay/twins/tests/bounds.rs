@@ -62,7 +62,7 @@ fn lone_link(trio: &mut Trio) -> TwinLink {
     let (now, membership) = (trio.now(), trio.relay(A).mailboxes().membership().unwrap());
     let depot = crate::relay::StoreDepot::new(MemoryDisk::default().store()).unwrap();
     let relay = crate::Mailboxes::in_cell(Box::new(depot), Limits::relay(), 1 << 20, 1, membership);
-    TwinLink::new(&relay, (B, TwinLane::Rounds), None, now)
+    TwinLink::new(&relay, (B, TwinLane::Rounds, crate::Revision::OWN), None, now)
 }
 
 /// Why such a link has ended after `frames`.

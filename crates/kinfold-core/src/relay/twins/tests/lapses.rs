@@ -3,7 +3,9 @@
 use super::imports::OLD;
 use super::objects::{HAUL_MS, with_bucket};
 use super::*;
+use crate::relay::Revision;
 use crate::relay::mailbox::Replica;
+use crate::relay::slip::Slip;
 use crate::wire::DeviceUse;
 
 const DAY_MS: u64 = 24 * 3_600_000;
@@ -301,4 +303,39 @@ fn a_backup_is_no_use_and_a_restore_brings_a_lapsed_mailbox_back() {
     trio.restore(A, &entries);
     trio.run(MOMENT_MS);
     assert_eq!((trio.synced_copies(&people, head), trio.gap_at(B, &people)), (3, Some(Gap::Lost)));
+}
+
+#[test]
+fn slips_keep_their_first_form_and_nothing_lapses_while_a_twin_is_of_the_first_revision() {
+    let (people, mut trio) = (People::new(1), Trio::new());
+    let meet_old_twin = |trio: &mut Trio| {
+        for (site, (from, to, lane)) in
+            [A, B].into_iter().flat_map(|it| both_ways(it, C).map(move |wire| (it, wire)))
+        {
+            let revision = if from == site { Revision::FIRST } else { Revision::OWN };
+            trio.wires.insert((from, to, lane), VecDeque::new());
+            trio.relay(from).twin_up_in(revision, to, lane);
+        }
+        trio.run(MOMENT_MS);
+    };
+    meet_old_twin(&mut trio);
+    trio.found(&people);
+    trio.sleep(92);
+    meet_old_twin(&mut trio);
+    trio.sweep_in_turn(&[A, B]);
+    trio.fetch(A, &people);
+    let is_untouched = |trio: &mut Trio| {
+        let (now, slip) = (trio.now(), |_: &mut _, it: &mut Replica| Slip::load(&mut it.rows));
+        trio.relay(A)
+            .mailboxes()
+            .look_into(people.id, now, slip)
+            .unwrap()
+            .unwrap()
+            .lapse
+            .is_untouched()
+    };
+    assert!(is_untouched(&mut trio));
+    trio.sleep(3);
+    trio.fetch(A, &people);
+    assert!(!is_untouched(&mut trio));
 }
