@@ -307,9 +307,9 @@ BUGS: dict[str, list[Edit]] = {
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
     "orphan-comes-back": [
         Edit(
-            "node/owner/values/index.rs",
-            "if is_dismissed { &mut replaced }",
-            "if false { &mut replaced }",
+            "node/owner/values/ending.rs",
+            "if is_dismissed { &mut ended }",
+            "if false { &mut ended }",
         )
     ],
     # R5: a list goes by positions alone.

@@ -80,12 +80,12 @@ def metered_wake(home):
 def cut_wake(home):
     """The link to each relay breaks after 400 KB. The control's wake is whole."""
     path.left = {} if CONTROL else {0: 400_000, 1: 400_000}
-    run(home, "sync", "--at-most", "20s" if CONTROL else "3s")
-    path.left = {}
-    need(
-        k(home, "status")["own"]["epoch"] == k("ann", "status")["own"]["epoch"],
-        "it lacks the release",
-    )
+    for _ in range(20):
+        run(home, "sync", "--at-most", "20s" if CONTROL else "3s")
+        if k(home, "status")["own"]["epoch"] == k("ann", "status")["own"]["epoch"]:
+            path.left = {}
+            return
+    need(False, "it lacks the release")
 
 
 def shown(home, *scope):

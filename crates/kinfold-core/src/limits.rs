@@ -70,8 +70,13 @@ pub const LISTED_HASHES_MIN: usize = 2 * DEVICES_MAX;
 pub(crate) const DISMISSED_MAX: usize = 64;
 /// More stretches than a list of that many logs needs.
 pub(crate) const DISMISSED_STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
-/// The most values that one write spares.
-pub(crate) const SPARED_MAX: usize = 8;
+/// In how many sittings a data folder remembers how often `changes` had an app read. An older token is checked only by
+/// that count.
+pub(crate) const LISTING_SITTINGS_MAX: usize = 64;
+/// A write that would spare more values than this descends from those of their batches that are settled.
+pub(crate) const SPARED_FEW: usize = 8;
+/// The most values that a write spares for pending batches. One that needs more is refused.
+pub(crate) const SPARED_MAX: usize = 64;
 /// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined. Each takes about 18 bytes,
 /// which a delete must have room for.
 pub(crate) const SITTINGS_MAX: usize = 32;

@@ -26,7 +26,7 @@ pub struct Changes {
 pub struct ChangeToken {
     /// The facts that the index had.
     pub(crate) indexed: Cut,
-    /// A digest of their heads, and of all else that reads depend on.
+    /// A digest of their heads and of all else that reads depend on. It begins with the last listing.
     pub(crate) grounds: Hash,
     /// The last epoch in which a device had left.
     pub(crate) removal: u64,

@@ -14,6 +14,13 @@ pub(crate) struct Place {
     pub seq: u64,
 }
 
+impl Place {
+    /// The position before it.
+    pub fn before(self) -> Self {
+        Self { seq: self.seq - 1, ..self }
+    }
+}
+
 /// The highest position in each branch, or 0. It never ends in 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cut(Seqs);

@@ -151,3 +151,28 @@ fn pages_of_pending_keys_show_what_is_saved_and_acknowledged_between_them() {
     world.only(&ROSTER);
     assert_eq!(page(&mut world, Some("a"), 9), (String::new(), false));
 }
+
+#[test]
+fn a_folder_that_is_put_back_has_the_app_read_what_it_may_have_read_since_its_token() {
+    let (mut world, _) = mirrored();
+    let token = world.call(OWNER, |node| node.changes(None, 9)).unwrap().token;
+    world.put(SECOND, "note", b"first");
+    world.run();
+    world.call(OWNER, |node| node.get(&"note".into(), Scope::Latest)).unwrap();
+    world.only(&[]);
+    let folder = world.peers[OWNER].disk.snapshot();
+    let page = world.call(OWNER, |node| node.changes(Some(&token), 9)).unwrap();
+    assert_eq!(page.keys.unwrap(), ["note".into()]);
+    world.put(SECOND, "note", b"second");
+    world.only(&[OWNER, SECOND]);
+    assert_eq!(world.get(OWNER, "note", Scope::Latest).unwrap(), [b"second"]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&folder);
+    world.restart(OWNER);
+    assert_eq!(world.get(OWNER, "note", Scope::Latest).unwrap(), [b"first"]);
+    // The second time, the folder has counted as far again.
+    for _ in 0..2 {
+        let next = world.call(OWNER, |node| node.changes(Some(&page.token), 9)).unwrap();
+        assert_eq!(next.keys, None);
+    }
+}

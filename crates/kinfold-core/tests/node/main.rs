@@ -21,6 +21,7 @@ mod deletion;
 mod disks;
 mod drafts;
 mod edits;
+mod ending;
 mod forgetting;
 mod forwarding;
 mod health;

@@ -1,7 +1,7 @@
 //! Space comes back by itself, and never at the cost of a value that is needed (R17).
 
 mod full;
-mod lists;
+pub mod lists;
 mod nearly_full;
 mod small;
 mod spare;

@@ -101,15 +101,21 @@ impl Stretch {
         }
     }
 
-    /// The empty range by which a write in `log` says that it is of a batch with puts, and how many of that
-    /// batch's writes are `left`, itself included. A replica may have joined the batch's run with its neighbours.
-    pub fn of_batch(log: LogId, left: u64) -> Self {
-        Self { log, first: left, last: 0, which: Which::Bare }
+    /// The empty range by which a write in `log` says that it is of a batch with puts.
+    pub fn of_batch(log: LogId) -> Self {
+        Self { log, first: 1, last: 0, which: Which::Bare }
+    }
+
+    /// The one by which it says how many of that batch's writes are `left`, itself included.
+    pub fn counting(log: LogId, left: u64) -> Self {
+        Self { first: left + 1, ..Self::of_batch(log) }
     }
 
     /// That number, if it is such a range.
     pub fn left_of_batch(&self) -> Option<u64> {
-        Some(self.first).filter(|left| *left > 0 && *self == Self::of_batch(self.log, *left))
+        self.first
+            .checked_sub(1)
+            .filter(|left| *left > 0 && *self == Self::counting(self.log, *left))
     }
 
     /// Whether it is no range of writes, but a hash or a note of a batch.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::journal::Journal;
 use crate::node::env::record::Intent;
 use crate::node::{Env, Owner};
+use crate::proposal::Change;
 use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table};
 use crate::statement::{Letter, Topic};
@@ -97,7 +98,7 @@ impl Owner<'_> {
     pub(in crate::node) fn may_list(&mut self, journal: &Journal) -> Result<bool> {
         Ok(journal.have_lists_begun(&mut self.env.rows)?
             || (journal.first_to_upgrade(&mut self.env.rows)?.is_none()
-                && !self.adds_earlier_release()))
+                && !self.adds_earlier_release(journal)?))
     }
 
     /// Says that this device reads lists. If all do, another may make one at any time.
@@ -105,7 +106,9 @@ impl Owner<'_> {
         let Some(device) = self.env.device(journal).filter(|_| journal.root.chain > 0) else {
             return Ok(());
         };
-        if !journal.reads_lists(&mut self.env.rows, &device.seat)? && !self.adds_earlier_release() {
+        if !journal.reads_lists(&mut self.env.rows, &device.seat)?
+            && !self.adds_earlier_release(journal)?
+        {
             self.env.say(journal, device.seat.key, 0, ReadsLists.body())?;
         }
         if journal.epoch.devices.len() > 1 { self.begin_lists(journal) } else { Ok(()) }
@@ -133,9 +136,13 @@ impl Owner<'_> {
         }
     }
 
-    fn adds_earlier_release(&self) -> bool {
-        self.env.vault.own().open.iter().any(
+    /// Whether a phone of an earlier release may yet be seated. A proposal can win after its operation has ended.
+    fn adds_earlier_release(&mut self, journal: &Journal) -> Result<bool> {
+        let is_queued = self.env.vault.own().open.iter().any(
             |it| matches!(&it.intent, Intent::SeatDevice(seat, _) if seat.card.is_of_earlier_release()),
-        )
+        );
+        Ok(is_queued || journal.poll(&mut self.env.rows)?.proposals.values().any(
+            |it| matches!(it.change(), Some(Change::SeatDevice(seat, _)) if seat.card.is_of_earlier_release()),
+        ))
     }
 }

@@ -233,7 +233,7 @@ fn the_history_has_another_devices_later_values_before_an_orphan_behind_a_damage
     world.only(&ROSTER);
     park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "will", b"2"));
     world.only(&ROSTER);
-    for (will, history) in [(b"3", &b"321"[..]), (b"4", b"4321")] {
+    for (will, history) in [(b"3", &b"321"[..]), (b"4", b"4231")] {
         world.run_for(60_000);
         world.put(SECOND, "will", will);
         world.run_for(60_000);

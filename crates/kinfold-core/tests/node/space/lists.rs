@@ -30,7 +30,7 @@ fn remove_tablet(world: &mut World) {
     assert!(world.done(OWNER, removal));
 }
 
-fn set_metered(world: &mut World, phone: usize, is_metered: bool) {
+pub fn set_metered(world: &mut World, phone: usize, is_metered: bool) {
     let set = |node: &mut Node| {
         node.set_metered(is_metered);
         Ok(())
@@ -390,8 +390,43 @@ fn an_only_device_adds_an_earlier_one_until_it_has_made_a_list() {
     }
 }
 
+#[test]
+fn a_cancelled_addition_of_an_earlier_release_holds_lists_back_while_it_can_win() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    let film = world.put(OWNER, "note", &bytes(1, 100_000));
+    world.only(&ROSTER);
+    world.only(&[OWNER]);
+    let addition = add_earlier(&mut world).unwrap();
+    world.run();
+    world.only(&[]);
+    world.call(OWNER, |node| node.cancel(addition)).unwrap();
+    world.put(OWNER, "note", b"small");
+    world.only(&ROSTER);
+    let mut runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+    assert!(runs.any(|it| it.parents.contains(&film)));
+}
+
+#[test]
+fn an_edit_that_must_descend_settles_nothing_that_came_later_in_a_joined_run() {
+    let mut world = World::with_an_earlier_device(1);
+    world.only(&[]);
+    let note = world.put(SECOND, "note", b"honest");
+    let deletes = ["a", "b"].map(|it| KeyEdit::Delete(it.into()));
+    let later = world.call(SECOND, |node| node.apply(&deletes, &[])).unwrap();
+    world.put(SECOND, "iban", b"the thief's");
+    world.only(&[OWNER, SECOND]);
+    world.frames.clear();
+    ["note", "a"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"edit"));
+    world.run();
+    let runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+    let parents = runs.flat_map(|it| it.parents).filter(|it| it.log == note.log);
+    assert_eq!(parents.max(), Some(note), "{later:?}");
+    assert_eq!(world.get(SECOND, "a", Scope::Latest).unwrap(), [b"edit"]);
+}
+
 /// These `phones` meet until a compaction is released.
-fn compact(world: &mut World, phones: &[usize]) {
+pub fn compact(world: &mut World, phones: &[usize]) {
     for wait_s in [7 * DAY_S, 21 * DAY_S, UNASKED_WAIT_S] {
         world.only(&[]);
         world.pass(wait_s);

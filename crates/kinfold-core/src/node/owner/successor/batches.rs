@@ -200,7 +200,7 @@ impl Copying<'_, '_> {
         let mut facts = Vec::new();
         for place in plan.held.iter().map(|it| it.place) {
             if !self.successor.root.settled.has(place) && self.may_follow(place) {
-                facts.push(self.owner.end_of_run(self.successor, place)?);
+                facts.push(self.owner.end_of_batch(self.successor, place)?);
             }
         }
         Ok(Some(facts))

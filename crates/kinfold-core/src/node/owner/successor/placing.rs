@@ -173,10 +173,7 @@ impl Copying<'_, '_> {
         let mut parents = self.owner.seen(self.successor)?;
         for write in held {
             if self.may_follow(write.place) {
-                parents.push(match write.batch().is_some() {
-                    true => self.owner.end_of_run(self.successor, write.place)?,
-                    false => write.head(self.successor),
-                });
+                parents.push(self.owner.end_of_batch(self.successor, write.place)?);
             }
         }
         Ok(parents)

@@ -123,9 +123,10 @@ impl Copying<'_, '_> {
         }
         plan.knows_all = !plan.orphans.is_empty() && self.knows_all(&verdict, &known)?;
         for write in verdict.firm_history() {
-            if let Some(batch) = write.batch()
+            if write.is_of_batch()
                 && self.pass.lists.state_of(&[SaveId::of(write.fact)])
                     != Some(SaveState::Acknowledged)
+                && let Some(batch) = self.read(|owner, it| owner.last_of_batch(it, write.place))?
             {
                 plan.batches.push(batch);
                 plan.last_batches.extend(verdict.rests_on(write).then_some(batch));

@@ -3,17 +3,44 @@
 //! A write changes what its key shows as it is indexed, becomes live and settles. A token says how far
 //! each of those stages had come in each branch, so only the facts that have passed one since are opened.
 //! Whatever changes reads without such a fact is in the token's digest, and has the app read everything.
+//!
+//! The app may read later facts than its token has, and a data folder that is put back may lose those. So the folder
+//! counts each answer that has the app read, and a token is good only if the folder still has its count.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use crate::api::Stages;
 use crate::fact::FactBody;
 use crate::journal::{Cut, Journal, Place};
+use crate::limits::LISTING_SITTINGS_MAX;
 use crate::node::Owner;
+use crate::node::env::stretches::Sitting;
+use crate::rows::Table;
 use crate::{ChangeToken, Changes, Hash, Key, Result};
 
 /// By branch.
 type AllStages = BTreeMap<usize, Stages>;
+
+/// An answer that had an app read: how many there had been, and in which sitting it was given.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Listing {
+    count: u32,
+    sitting: [u8; 3],
+}
+
+impl Listing {
+    /// Puts it at the start of `digest`, so that a token keeps its form.
+    fn into_digest(self, mut digest: Hash) -> Hash {
+        digest.0[..7].copy_from_slice(&[&self.count.to_be_bytes()[..], &self.sitting].concat());
+        digest
+    }
+
+    fn in_digest(Hash([a, b, c, d, e, f, g, ..]): Hash) -> Self {
+        Self { count: u32::from_be_bytes([a, b, c, d]), sitting: [e, f, g] }
+    }
+}
 
 impl Owner<'_> {
     /// See [`crate::Node::changes`].
@@ -28,9 +55,13 @@ impl Owner<'_> {
             (branch, [indexed, &live, &journal.root.settled].map(|cut| cut.get(branch).min(seq)))
         }));
         let (mut keys, mut seen) = (None, now.clone());
+        let mut listings: Vec<Listing> =
+            self.env.rows.get(&journal.key(Table::Listings))?.unwrap_or_default();
         if let Some(token) = since
             && indexed.covers(&token.indexed)
-            && self.grounds(journal, &token.indexed)? == token.grounds
+            && let listing = Listing::in_digest(token.grounds)
+            && has_given(&listings, listing)
+            && listing.into_digest(self.grounds(journal, &token.indexed)?) == token.grounds
             && let Some(mut then) = stages_in(token, &now, journal.epoch.removal)
             && let Some(passed) = self.advance(journal, &mut then, &now, count)?
         {
@@ -38,9 +69,14 @@ impl Owner<'_> {
         }
         let more = seen != now;
         seen.retain(|branch, stages| *stages != [indexed.get(*branch); 3]);
+        if keys.as_ref().is_none_or(|it| !it.is_empty()) && !self.env.is_disk_full() {
+            count_one_more(&mut listings, self.env.imprint(0).sitting);
+            self.env.rows.put(&journal.key(Table::Listings), &listings)?;
+        }
+        let listing = listings.last().copied().unwrap_or_default();
         let token = ChangeToken {
             indexed: indexed.clone(),
-            grounds: self.grounds(journal, indexed)?,
+            grounds: listing.into_digest(self.grounds(journal, indexed)?),
             removal: journal.epoch.removal,
             unsettled: Vec::from_iter(seen),
         };
@@ -102,10 +138,26 @@ impl Owner<'_> {
         let hidden = (
             self.unreadable(journal)?,
             self.digest_of_parked(journal)?,
-            journal.has_settled_releases(&mut self.env.rows)?,
+            journal.unsettled_releases(&mut self.env.rows).collect::<Result<Vec<_>>>()?,
         );
         Ok(Hash::of("kinfold 1 changes", &(journal.id, replica, heads, joined, hidden)))
     }
+}
+
+/// Whether this data folder has given `listing`. It remembers the `last` one of each of its latest sittings.
+fn has_given(last: &[Listing], listing: Listing) -> bool {
+    let at = last.iter().position(|it| it.count >= listing.count);
+    listing == Listing::default()
+        || at.is_some_and(|at| {
+            last[at].sitting == listing.sitting || (at, last.len()) == (0, LISTING_SITTINGS_MAX)
+        })
+}
+
+fn count_one_more(last: &mut Vec<Listing>, Sitting(sitting): Sitting) {
+    let count = last.last().map_or(0, |it| it.count).saturating_add(1);
+    last.pop_if(|it| it.sitting == sitting);
+    last.push(Listing { count, sitting });
+    last.drain(..last.len().saturating_sub(LISTING_SITTINGS_MAX));
 }
 
 /// How far the app has seen each branch, unless that is further than the journal has come by `now`.

@@ -8,7 +8,7 @@ use super::index::RESERVED;
 use super::unreadable::{self, Unreadable};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
-use crate::fact::Run;
+use crate::fact::{FactBody, Run};
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
 use crate::node::Owner;
@@ -26,6 +26,8 @@ pub(in crate::node) struct Indexing {
     changed: Vec<Key>,
     unreadable: Unreadable,
     has_hashes: bool,
+    /// Whether a batch may have come without the body of one of its writes.
+    has_parted_batch: bool,
 }
 
 impl Owner<'_> {
@@ -56,6 +58,21 @@ impl Owner<'_> {
             }
         }
         self.awaits_handovers(journal, &journal.root.settled)
+    }
+
+    /// Whether the index has a part of a batch, and may lack what has replaced the rest. A device that has slept
+    /// through a compaction gets the replaced writes without their bodies, and perhaps long before the later ones (R17).
+    pub(super) fn has_parted_batch(&mut self, journal: &Journal) -> Result<bool> {
+        if journal.releases_left() == 0 {
+            return Ok(false);
+        }
+        let then: Vec<u64> =
+            self.env.rows.get(&journal.key(Table::PartedBatches))?.unwrap_or_default();
+        if then.is_empty() {
+            return Ok(false);
+        }
+        let now = journal.unsettled_releases(&mut self.env.rows).collect::<Result<Vec<_>>>()?;
+        Ok(now.iter().any(|it| then.contains(it)))
     }
 
     /// Adds the new facts to the index.
@@ -113,6 +130,7 @@ impl Owner<'_> {
             changed: Vec::new(),
             unreadable: Unreadable::new(),
             has_hashes: false,
+            has_parted_batch: false,
         })
     }
 
@@ -168,6 +186,7 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
+                    indexing.has_parted_batch |= may_be_parted(&write, first, run);
                     indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -194,6 +213,11 @@ impl Owner<'_> {
         indexing.writes.merge(&mut self.env.rows)?;
         if std::mem::take(&mut indexing.has_hashes) {
             self.begin_lists(journal)?;
+        }
+        if std::mem::take(&mut indexing.has_parted_batch) {
+            let releases =
+                journal.unsettled_releases(&mut self.env.rows).collect::<Result<Vec<_>>>()?;
+            self.env.rows.put(&journal.key(Table::PartedBatches), &releases)?;
         }
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
@@ -233,4 +257,14 @@ impl Write {
             origin,
         }
     }
+}
+
+/// Whether `write` is of a batch, and a compaction has dropped a neighbour in its `run` that may be too. A mark
+/// says where a batch ends, but not where it begins.
+fn may_be_parted(write: &Write, first: Place, run: &Run) -> bool {
+    let at = (write.place.seq - first.seq) as usize;
+    let is_dropped = |at: usize| matches!(run.bodies.get(at), Some(FactBody::Dropped(_)));
+    write.is_of_batch()
+        && (at.checked_sub(1).is_some_and(is_dropped)
+            || (!write.ends_batch() && is_dropped(at + 1)))
 }

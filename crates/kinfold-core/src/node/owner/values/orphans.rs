@@ -152,8 +152,8 @@ impl Owner<'_> {
     fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let Some(saved) = Mutation::decode(&plain) else { return Ok(()) };
-        if let Some(last) = saved.end_of_batch(place.seq) {
-            if place.seq == last {
+        if let Some(last) = self.last_of_batch(journal, place)? {
+            if place == last {
                 self.save_batch_again(journal, place, followed)?;
             }
         } else if self.is_to_repeat(journal, &saved, place, followed)? {
@@ -273,6 +273,8 @@ impl Owner<'_> {
                 false => writes.extend(self.write_within(journal, key, &write, followed)?),
             }
         }
-        Ok(matches!(&self.rank(journal, writes)?.0[..], [only] if only.place == place))
+        Ok(
+            matches!(&self.rank(journal, writes, &Cut::default())?.0[..], [only] if only.place == place),
+        )
     }
 }

@@ -72,6 +72,11 @@ impl Owner<'_> {
                 _ => Error::Busy(Busy::Keys),
             });
         }
+        // A removed phone gets nothing more, and must be able to give what it has.
+        if phase != Phase::Removed && self.has_parted_batch(journal)? {
+            self.reader(journal).has_refused = true;
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
         if self.reader(journal).orphaned.is_none() {
             self.note_orphaned(journal)?;
         }

@@ -216,6 +216,8 @@ impl Owner<'_> {
             named.retain(|log, _| same_side.contains(log));
             let mut is_broken = None;
             for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
+                // The deletes of one batch follow each other, and the next begins with a put.
+                let was_broken = is_broken.take();
                 let Some((envelope, _)) = Envelope::split(body.bytes()).filter(|it| !it.0.chunk)
                 else {
                     continue;
@@ -229,11 +231,13 @@ impl Owner<'_> {
                     Mutation::checked(&plain).filter(|it| !it.context.starts_with(RESERVED));
                 let Some(write) = write else { continue };
                 let save = Head { log: run.log, seq, fact };
-                if write.is_bound() && is_broken.is_none() {
-                    is_broken = Some(self.is_batch_broken(journal, catalog, save)?);
+                if write.is_bound() {
+                    is_broken = Some(
+                        was_broken
+                            .map_or_else(|| self.is_batch_broken(journal, catalog, save), Ok)?,
+                    );
                 }
-                let is_void = write.is_bound() && is_broken == Some(true);
-                is_broken.take_if(|_| write.end_of_batch(seq) == Some(seq));
+                let is_void = is_broken == Some(true);
                 if !self.has_all_chunks(journal, catalog, (save, &write))? || is_void {
                     catalog.retry = Some(catalog.progress(journal));
                     continue;

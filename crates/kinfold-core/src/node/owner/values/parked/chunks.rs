@@ -6,7 +6,8 @@
 use super::catalog::Catalog;
 use crate::journal::{Journal, Segment};
 use crate::node::Owner;
-use crate::node::owner::values::body::{Mutation, Value};
+use crate::node::owner::values::body::{Envelope, Mutation, Value};
+use crate::node::owner::values::marks::last_of_batch;
 use crate::proposal::Span;
 use crate::rows::missing;
 use crate::{Head, Lane, Result};
@@ -52,19 +53,21 @@ impl Owner<'_> {
         let Some(Segment { run, index }) = self.parked_run(catalog, &save)? else {
             return Ok(false);
         };
-        let body = run.bodies.get(save.seq.wrapping_sub(run.first) as usize).ok_or_else(missing)?;
-        let plain = self.open_body(journal, run.log, save.seq, body)?.unwrap_or_default();
-        let Some(last) = Mutation::checked(&plain).and_then(|it| it.end_of_batch(save.seq)) else {
-            return Ok(false);
+        let mut plains = Vec::new();
+        for (seq, body) in (run.first..).zip(&run.bodies) {
+            let is_write = Envelope::split(body.bytes()).is_some_and(|(it, _)| !it.chunk);
+            plains.push(if is_write { self.open_body(journal, run.log, seq, body)? } else { None });
+        }
+        let open = |seq: u64| {
+            plains.get(seq.wrapping_sub(run.first) as usize).cloned().ok_or_else(missing)
         };
-        for (at, (body, fact)) in run.bodies.iter().zip(index.ids).enumerate().rev() {
-            let seq = run.first + at as u64;
-            if seq > last {
+        let last_of = |seq| last_of_batch(seq, run.first + plains.len() as u64, open);
+        let Some(last) = last_of(save.seq)? else { return Ok(false) };
+        for ((seq, plain), fact) in (run.first..=last).zip(&plains).zip(index.ids) {
+            let Some(write) = plain.as_deref().and_then(Mutation::checked) else { continue };
+            if last_of(seq)? != Some(last) {
                 continue;
             }
-            let plain = self.open_body(journal, run.log, seq, body)?.unwrap_or_default();
-            let write = Mutation::checked(&plain).filter(|it| it.end_of_batch(seq) == Some(last));
-            let Some(write) = write else { break };
             if !self.has_all_chunks(journal, catalog, (Head { seq, fact, ..save }, &write))? {
                 return Ok(true);
             }

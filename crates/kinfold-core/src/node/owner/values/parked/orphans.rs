@@ -14,6 +14,7 @@ use super::catalog::{Catalog, ParkedWrite};
 use crate::journal::{Journal, Place, Spans};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Dismissed, Mutation};
+use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::unsettled::turn;
 use crate::proposal::Span;
 use crate::{Error, Event, Head, Key, LogId, Result, SaveState, Scope};
@@ -267,12 +268,9 @@ impl Owner<'_> {
             others = self.last_writes(journal, key, newest, scope)?.0;
         }
         for write in &all {
-            let mut is_replaced =
-                self.any_replaces(journal, &all, (write.save, write.stretch()))?;
-            for other in &others {
-                is_replaced |= other.lists_hash(write.save.fact)
-                    || other.dismisses(journal, &mut self.env.rows, &write.stretch())?;
-            }
+            let target = Target { head: write.save, place: None, stretch: Some(write.stretch()) };
+            let is_replaced = self.any_replaces(journal, &all, (write.save, write.stretch()))?
+                || self.is_ended(journal, key, &others, (&target, &journal.root.settled))?;
             left.extend((!is_replaced).then(|| write.clone()));
         }
         left.sort_by_key(|write| Reverse((turn(write.save.log), write.saved_s, write.save)));

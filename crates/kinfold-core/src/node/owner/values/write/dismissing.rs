@@ -88,7 +88,7 @@ impl Owner<'_> {
         key: &Key,
         own: Lost,
     ) -> Result<()> {
-        self.place_write(journal, key, Lane::Bulk, own).map(drop)
+        self.place_write(journal, (key, true), Lane::Bulk, own).map(drop)
     }
 
     /// The list for `stretches` of current seats. Such a seat's snapshot can still have a save

@@ -8,7 +8,7 @@ use super::{Lost, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Shares, Starter};
 use crate::limits::LISTED_HASHES_MIN;
 use crate::node::Owner;
-use crate::node::env::stretches::Stretch;
+use crate::node::env::stretches::{Spare, Stretch};
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::{Head, Key, Lane, LogId, Result};
@@ -67,7 +67,8 @@ impl Owner<'_> {
         key: &Key,
         lane: Lane,
     ) -> Result<Head> {
-        let (parents, dismissed) = self.prepare_write(journal, key, lane, Lost::Keep, true)?;
+        let (parents, dismissed) =
+            self.prepare_write(journal, (key, false), lane, Lost::Keep, true)?;
         let imprint = self.env.imprint(self.env.now.wall_s);
         let plain = Mutation::encode(key, Value::Deleted, imprint, dismissed.as_ref());
         self.write_even_if_full(journal, lane, &plain, parents)
@@ -115,7 +116,7 @@ impl Owner<'_> {
     }
 
     /// Settled heads that are above all settled writes of `key`, and whether it has others outside `spare`.
-    /// Those that the write `plain` lists by hash need neither.
+    /// Those that the write `plain` lists by hash or spares need neither.
     fn settled_parents(
         &mut self,
         journal: &Journal,
@@ -124,7 +125,11 @@ impl Owner<'_> {
         plain: &[u8],
     ) -> Result<(Vec<Head>, bool)> {
         let list = Mutation::decode(plain).and_then(|it| it.dismissed).unwrap_or_default();
-        let is_listed = |write: &Write| list.contains(&Stretch::by_hash(write.head(journal)));
+        let is_listed = |write: &Write| {
+            let head = write.head(journal);
+            list.contains(&Stretch::by_hash(head))
+                || Spare::all_in(&list).any(|it| it.value == head)
+        };
         // A write in the spare log does not descend from its riders.
         let may_have_riders = list.iter().filter_map(Stretch::hash).count() >= LISTED_HASHES_MIN;
         let (mut heads, mut has_pending) = (Vec::new(), false);
@@ -149,7 +154,7 @@ impl Owner<'_> {
         cut: &Cut,
     ) -> Result<Head> {
         if write.head(journal).log.lane == Lane::Bulk {
-            return self.end_of_run(journal, write.place);
+            return self.end_of_batch(journal, write.place);
         }
         journal
             .head_at(&mut self.env.rows, Place { seq: cut.get(write.place.branch), ..write.place })

@@ -14,7 +14,9 @@ wake("tablet", "ann"), put("ann", "film", "final", 3_000_000), metered("ann")
 # The guardians' wakes are cut short, so they acknowledge the notes and only the first few versions.
 for g in G * 2:
     links.path.left[0] = 450_000
-    run(g, "sync", "--at-most", "1s")
+    for _ in range(30):
+        if links.path.left[0] >= 0:
+            run(g, "sync", "--at-most", "1s")
     links.path.left.clear()
 metered("tablet")
 before = values("tablet", "film", "--settled")

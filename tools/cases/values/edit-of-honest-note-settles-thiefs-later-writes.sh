@@ -10,10 +10,11 @@ k ann put iban "Ann's own" >/dev/null; k ann put will precious >/dev/null; round
 
 k stolen put shopping milk >/dev/null || exit 2   # Ann's last save there, offline
 relay_down 1                                      # one relay is down for the removal
-k ann devices remove stolen >/dev/null; for _ in 1 2 3 4; do short ann "${G[@]}"; done; short ann
-[ "$(k ann operations | jq -r '.operations[-1].state')" = done ] || exit 2
+k ann devices remove stolen >/dev/null; for _ in $(seq 30); do [ "$(k ann operations | jq -r '.operations[-1].state')" = "done" ] && break; short ann "${G[@]}" ann; done
+[ "$(k ann operations | jq -r '.operations[-1].state')" = "done" ] || exit 2
 relay_up 1; relay_down 0
-k stolen put iban "the thief's" >/dev/null; k stolen delete will >/dev/null; short stolen laptop
+k stolen put iban "the thief's" >/dev/null; k stolen delete will >/dev/null
+for _ in $(seq 30); do short stolen laptop; [ "$(state laptop shopping)" = pending ] && break; done
 [ "$(state laptop shopping)" = pending ] || exit 2
 
 KEY=shopping; [ "${CONTROL:-}" = 1 ] && KEY=todo

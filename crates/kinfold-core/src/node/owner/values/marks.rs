@@ -1,0 +1,168 @@
+//! Where a batch begins and ends (R1).
+//!
+//! A peer may join a batch's run with its neighbours, so only the signed facts can tell. Each write of a batch with
+//! puts has a **mark**, and a count of the writes that are left. The first release with batches wrote no count. Such a
+//! batch goes on for as long as the marked writes of its run look like those of one call.
+
+use super::body::{Dismissed, Mutation};
+use super::writes::Write;
+use crate::journal::{Journal, Place};
+use crate::node::Owner;
+use crate::node::env::stretches::Stretch;
+use crate::{Head, Result};
+
+impl Owner<'_> {
+    /// The last write of the batch that the one at `place` is of, if any.
+    pub(in crate::node::owner) fn last_of_batch(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Option<Place>> {
+        let run = journal.segment_index(&mut self.env.rows, place)?;
+        let end = run.first + run.ids.len() as u64;
+        let last =
+            last_of_batch(place.seq, end, |seq| self.write_at(journal, Place { seq, ..place }))?;
+        Ok(last.map(|seq| Place { seq, ..place }))
+    }
+
+    /// The head by which a fact descends from the write at `place`: the last of its batch, which must settle whole.
+    pub(in crate::node::owner) fn end_of_batch(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Head> {
+        let last = self.last_of_batch(journal, place)?.unwrap_or(place);
+        let (settled, indexed) = (&journal.root.settled, &journal.root.local.indexed);
+        let bound = if settled.has(place) { settled } else { indexed }.get(place.branch);
+        journal
+            .head_at(&mut self.env.rows, Place { seq: last.seq.min(bound).max(place.seq), ..place })
+    }
+
+    /// The writes of the batch that ends at `last`, but for those that a compaction has dropped.
+    pub(in crate::node::owner) fn batch_up_to(
+        &mut self,
+        journal: &Journal,
+        last: Place,
+    ) -> Result<Vec<(Place, Vec<u8>)>> {
+        let (run, mut writes) = (journal.segment_index(&mut self.env.rows, last)?, Vec::new());
+        for place in (run.first..=last.seq).rev().map(|seq| Place { seq, ..last }) {
+            let Some(plain) = self.write_at(journal, place)? else { continue };
+            if self.last_of_batch(journal, place)? != Some(last) {
+                break;
+            }
+            writes.push((place, plain));
+        }
+        writes.reverse();
+        Ok(writes)
+    }
+}
+
+/// The position of the last write in the batch of the one at `seq`, if that is of any. `open` gives the plain text
+/// of the writes in its run, which ends before `end`.
+pub(super) fn last_of_batch(
+    seq: u64,
+    end: u64,
+    mut open: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
+) -> Result<Option<u64>> {
+    let plain = open(seq)?.unwrap_or_default();
+    let Some(write) = Mutation::decode(&plain).filter(Mutation::is_of_batch) else {
+        return Ok(None);
+    };
+    if let Some(left) = left_of(write.dismissed.as_ref()) {
+        // A thief's count may point anywhere.
+        return Ok(Some(seq.saturating_add(left).min(end) - 1));
+    }
+    let (mut last, mut is_past_puts) = (seq, write.is_bound());
+    for seq in seq + 1..end {
+        let Some(plain) = open(seq)? else { continue };
+        let Some(next) = Mutation::decode(&plain).filter(|next| {
+            (next.is_of_batch() && left_of(next.dismissed.as_ref()).is_none())
+                && (next.is_bound() || !is_past_puts)
+                && next.sitting == write.sitting
+                // A successor's copies have the dates of their originals.
+                && (next.saved_s == write.saved_s || next.origin.is_some() || write.origin.is_some())
+        }) else {
+            break;
+        };
+        (last, is_past_puts) = (seq, next.is_bound());
+    }
+    Ok(Some(last))
+}
+
+impl Mutation<'_> {
+    pub(in crate::node::owner) fn is_of_batch(&self) -> bool {
+        has_mark(self.dismissed.as_ref())
+    }
+
+    /// Whether it is a delete that must never count without the puts of its batch: it may be the old name of a
+    /// value that has moved.
+    pub(in crate::node::owner) fn is_bound(&self) -> bool {
+        self.value.bytes().is_none() && self.is_of_batch()
+    }
+}
+
+impl Write {
+    pub(in crate::node::owner) fn is_of_batch(&self) -> bool {
+        has_mark(self.dismissed.as_ref())
+    }
+
+    /// Whether its count says that it is the last of its batch.
+    pub(super) fn ends_batch(&self) -> bool {
+        left_of(self.dismissed.as_ref()) == Some(1)
+    }
+}
+
+fn has_mark(list: Option<&Dismissed>) -> bool {
+    list.into_iter().flatten().any(|it| *it == Stretch::of_batch(it.log))
+}
+
+fn left_of(list: Option<&Dismissed>) -> Option<u64> {
+    list?.iter().find_map(Stretch::left_of_batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::env::stretches::{Imprint, Sitting};
+    use crate::node::owner::values::body::Value;
+    use crate::{Key, Lane, LogId};
+
+    const LOG: LogId = LogId { seat: 0, stream: 0, lane: Lane::Main };
+
+    fn write(is_put: bool, saved_s: u64, notes: &[Stretch]) -> Option<Vec<u8>> {
+        let value = if is_put { Value::Whole(b"value") } else { Value::Deleted };
+        let imprint = Imprint { sitting: Sitting([0; 3]), saved_s };
+        Some(Mutation::encode(&Key::new("", "key"), value, imprint, Some(&notes.into())))
+    }
+
+    fn ends(run: &[Option<Vec<u8>>]) -> Vec<Option<u64>> {
+        let end = run.len() as u64;
+        (0..end)
+            .map(|seq| last_of_batch(seq, end, |at| Ok(run[at as usize].clone())).unwrap())
+            .collect()
+    }
+
+    #[test]
+    fn a_count_ends_a_batch_within_its_run() {
+        let counted =
+            |left| write(true, 1, &[Stretch::of_batch(LOG), Stretch::counting(LOG, left)]);
+        let run = [counted(2), counted(1), write(true, 1, &[]), counted(9), counted(8)];
+        assert_eq!(ends(&run), [Some(1), Some(1), None, Some(4), Some(4)]);
+    }
+
+    #[test]
+    fn a_batch_without_a_count_ends_with_the_marked_writes_of_its_call() {
+        // As the first release with batches wrote it.
+        let mark = [Stretch {
+            log: LOG,
+            first: 1,
+            last: 0,
+            which: crate::node::env::stretches::Which::Bare,
+        }];
+        let [put, delete] = [true, false].map(|it| write(it, 1, &mark));
+        let later = write(true, 2, &mark);
+        let run = [&put, &None, &delete, &put, &put, &later, &later, &write(true, 2, &[])];
+        let expected = [Some(2), None, Some(2), Some(4), Some(4), Some(6), Some(6), None];
+        assert_eq!(ends(&run.map(Clone::clone)), expected);
+    }
+}

@@ -1,0 +1,234 @@
+//! How a new write names the writes that it ends without descending from them (R5).
+//!
+//! It ends each write of its key that its device holds, and whatever its own or settled ones among those end, but for
+//! what it [leaves to a batch](super::sparing). It repeats no pending list of another device, which may be a thief's.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::is_safe;
+use super::sparing::{Beside, room_for_spares};
+use crate::ids::encode;
+use crate::journal::{Cut, Journal};
+use crate::limits::{DELETE_BYTES_MAX, DISMISSED_STRETCHES_MAX, LISTED_HASHES_MIN, SPARED_FEW};
+use crate::node::Owner;
+use crate::node::env::stretches::{Spare, Stretch};
+use crate::node::owner::values::body::Dismissed;
+use crate::node::owner::values::writes::{Write, visit_older};
+use crate::{Head, Key, LogId, Result};
+
+/// More than one hash takes in a list.
+const HASH_BYTES_MAX: usize = 48;
+/// More than a delete takes besides its key and its list.
+const DELETE_OVERHEAD_BYTES: usize = 192;
+
+/// What a write adds to its list, and what that has no room for.
+#[derive(Default)]
+struct Listing {
+    spares: Vec<Spare>,
+    hashes: Vec<Head>,
+    /// Settled facts, from which it must descend after all.
+    parents: Vec<Head>,
+    /// Pending writes, which need a rider.
+    unlisted: BTreeSet<Head>,
+}
+
+impl Owner<'_> {
+    /// Has the next write of `key` in `log` replace that key's newest `writes`, by adding to its `parents`
+    /// or to its `list`. The unsettled writes of a seat that has left are in that list already (R11).
+    /// Returns those that still need a rider.
+    pub(super) fn replace(
+        &mut self,
+        journal: &Journal,
+        (key, log, is_put): (&Key, LogId, bool),
+        writes: &[Write],
+        parents: &mut Vec<Head>,
+        list: Option<&mut Dismissed>,
+    ) -> Result<BTreeSet<Head>> {
+        let apart = self.descend(journal, (key, log), writes, parents)?;
+        let is_plain = |it: &Write| {
+            it.hashes().next().is_none()
+                && (journal.root.settled.has(it.place)
+                    || journal.epoch.has_device(journal.seat_at(it.place)))
+        };
+        if apart.is_empty() && writes.iter().all(is_plain) {
+            return Ok(BTreeSet::new());
+        }
+        // Each further parent brings ancestors, which may have to be spared.
+        let listing = loop {
+            let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log);
+            let heads = Vec::from_iter(own.chain(parents.iter().copied()));
+            let below = journal.find_held(&mut self.env.rows, &heads)?.ancestors;
+            let beside = self.beside(journal, key, writes, &below)?;
+            let listing = self.listing(journal, (log, is_put), &beside, &apart, list.as_deref())?;
+            if listing.parents.is_empty() {
+                break listing;
+            }
+            parents.extend(listing.parents);
+        };
+        if let Some(list) = list {
+            list.extend(listing.spares.into_iter().flat_map(Spare::listed));
+            list.extend(listing.hashes.into_iter().map(Stretch::by_hash));
+        }
+        Ok(listing.unlisted)
+    }
+
+    /// How a write in `log` that has `list` so far ends the writes `apart` from its parents, and the earlier ones.
+    fn listing(
+        &mut self,
+        journal: &Journal,
+        (log, is_put): (LogId, bool),
+        beside: &Beside,
+        apart: &[Write],
+        list: Option<&Dismissed>,
+    ) -> Result<Listing> {
+        let Beside { key, below, .. } = *beside;
+        let spares = self.needed_spares(journal, beside, list)?;
+        let parents = self.batches_to_follow(journal, (&spares, below), list)?;
+        let mut listing = Listing { spares, parents, ..Listing::default() };
+        let few = room_for_spares(list).min(SPARED_FEW);
+        let depth = if beside.has_batches() { usize::MAX } else { room_for_hashes(key, list, &[]) };
+        let mut held = Vec::new();
+        for write in self.with_earlier(journal, key, apart, below, depth)? {
+            match self.write_left_to(journal, beside, &write)? {
+                // Such an entry is not needed, but it puts the value behind this write.
+                Some(spare) => listing.add_spare(spare, few),
+                None => held.push(write),
+            }
+        }
+        let room = room_for_hashes(key, list, &listing.spares);
+        for write in held.split_off(room.min(held.len())) {
+            match journal.root.settled.has(write.place) {
+                true => listing.parents.push(self.end_of_batch(journal, write.place)?),
+                false => self.add_without_rider(journal, log, beside, write, &mut listing)?,
+            }
+        }
+        listing.hashes = Vec::from_iter(held.iter().map(|it| it.head(journal)));
+        let (firm, pending): (Vec<_>, Vec<_>) =
+            held.iter().partition(|it| is_safe(journal, log, it.place));
+        // Readers look only at the last write of each log, and a compaction drops the other ancestors.
+        let mut ancestors = Vec::from_iter(beside.newest.iter().filter(|it| below.has(it.place)));
+        ancestors.sort_by_key(|it| it.head(journal).log != log);
+        for by in ancestors.into_iter().chain(firm) {
+            self.repeat_hashes(journal, log, beside, by, (&mut listing, room))?;
+        }
+        // A value that this device lacks shows until such a pending write settles, but behind this one.
+        let few = few.min(listing.spares.len() + (room - listing.hashes.len()) / 2);
+        for by in pending.into_iter().filter(|_| is_put) {
+            for value in by.hashes().filter(|it| !by.spares_value(it)) {
+                if !(listing.hashes.contains(&value) || listing.unlisted.contains(&value))
+                    && listing.spares.len() < few
+                    && journal.find(&mut self.env.rows, &value)?.is_none()
+                    && !self.has_rider(journal, &value, log, below)?
+                {
+                    listing.add_spare(Spare { value, batch: by.head(journal) }, few);
+                }
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Has a write in `log` end what `by` does by hash, with up to `room` hashes in its `listing`.
+    fn repeat_hashes(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+        beside: &Beside,
+        by: &Write,
+        (listing, room): (&mut Listing, usize),
+    ) -> Result<()> {
+        let Beside { key, below, .. } = *beside;
+        for head in by.hashes() {
+            if listing.hashes.contains(&head) {
+                continue;
+            }
+            let place = journal.find(&mut self.env.rows, &head)?;
+            if place.is_some_and(|it| below.has(it)) {
+                continue;
+            }
+            if beside.has_batches() || by.spares_value(&head) {
+                let target = self.target(journal, key, head)?;
+                if self.ender(journal, key, by, (&target, below))?.is_none()
+                    || self.left_to(journal, beside, &target)?.is_some()
+                {
+                    continue;
+                }
+            }
+            if listing.hashes.len() < room {
+                listing.hashes.push(head);
+            } else if let Some(place) = place.filter(|it| journal.root.settled.has(*it)) {
+                listing.parents.push(self.end_of_batch(journal, place)?);
+            } else if !self.has_rider(journal, &head, log, below)? {
+                listing.unlisted.insert(head);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for a rider for each pending write from `last` back that the next one in `log` does not end yet.
+    fn add_without_rider(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+        beside: &Beside,
+        last: Write,
+        listing: &mut Listing,
+    ) -> Result<()> {
+        let mut next = Some(last);
+        // Beside a batch, each write is looked at by itself.
+        while let Some(write) = next.take()
+            && !(beside.below.has(write.place) || journal.root.settled.has(write.place))
+            && !self.has_rider(journal, &write.head(journal), log, beside.below)?
+            && listing.unlisted.insert(write.head(journal))
+            && !beside.has_batches()
+        {
+            next = self.write_before(journal, beside.key, write.place)?;
+        }
+        Ok(())
+    }
+
+    /// Each of `last`, and up to `count` earlier writes of `key` in its branch, that are not `below`. A replica
+    /// may hold any of those without the later ones. The last of each branch come first.
+    fn with_earlier(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        last: &[Write],
+        below: &Cut,
+        count: usize,
+    ) -> Result<Vec<Write>> {
+        let mut found = Vec::new();
+        for write in last.iter().filter(|it| !below.has(it.place)) {
+            let mut depth = 0;
+            found.push((depth, write.clone()));
+            visit_older(journal, &mut self.env.rows, key, write.place.before(), |older| {
+                let is_wanted = depth < count && !below.has(older.place);
+                depth += 1;
+                found.extend(is_wanted.then_some((depth, older)));
+                is_wanted
+            })?;
+        }
+        found.sort_by_key(|(depth, it)| (it.fact, *depth));
+        found.dedup_by_key(|(_, it)| it.fact);
+        found.sort_by_key(|(depth, it)| (*depth, Reverse(it.head(journal))));
+        Ok(found.into_iter().map(|(_, write)| write).collect())
+    }
+}
+
+impl Listing {
+    fn add_spare(&mut self, spare: Spare, room: usize) {
+        if self.spares.len() < room && self.spares.iter().all(|it| it.value != spare.value) {
+            self.spares.push(spare);
+        }
+    }
+}
+
+/// How many hashes fit beside `list` and `spares`, so that holders would still know a delete of `key` by its size (R16).
+fn room_for_hashes(key: &Key, list: Option<&Dismissed>, spares: &[Spare]) -> usize {
+    let Some(list) = list else { return 0 };
+    let used_bytes =
+        DELETE_OVERHEAD_BYTES + key.context.len() + key.name.len() + encode(list).len();
+    let room = DELETE_BYTES_MAX.saturating_sub(used_bytes) / HASH_BYTES_MAX;
+    let entries = DISMISSED_STRETCHES_MAX.saturating_sub(list.len() + 2 * spares.len());
+    room.saturating_sub(2 * spares.len()).max(LISTED_HASHES_MIN).min(entries)
+}

@@ -1,0 +1,188 @@
+//! The values that a new write leaves to a batch (R1, R5).
+//!
+//! A write may settle, or reach a metered device, without a batch that it does not descend from. If it ended a value
+//! that the batch has deleted, a renamed photo would then have neither name. So it does not list such a value. If it
+//! descends from it, it **spares** it: an entry in its list says that the value ends only with that batch.
+
+use crate::journal::{Cut, Journal};
+use crate::limits::{DISMISSED_STRETCHES_MAX, SPARED_FEW, SPARED_MAX};
+use crate::node::Owner;
+use crate::node::env::stretches::Spare;
+use crate::node::owner::values::body::Dismissed;
+use crate::node::owner::values::ending::Target;
+use crate::node::owner::values::writes::{Write, visit_older};
+use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
+
+/// The next write of a key, beside the batches that have deleted it.
+pub(super) struct Beside<'a> {
+    pub key: &'a Key,
+    pub newest: &'a [Write],
+    /// Its ancestors.
+    pub below: &'a Cut,
+    /// The last delete of such a batch in each branch.
+    deletes: Vec<Write>,
+    /// What those spare, as far as it does not show.
+    spares: Vec<Spare>,
+    /// The key's last write in each branch of `below`, if there are any such deletes.
+    ancestors: Vec<Write>,
+}
+
+impl Beside<'_> {
+    pub fn has_batches(&self) -> bool {
+        !self.deletes.is_empty()
+    }
+}
+
+impl Owner<'_> {
+    /// The live batches that a write with the ancestors `below` stands beside, given the `newest` writes of its `key`.
+    pub(super) fn beside<'a>(
+        &mut self,
+        journal: &Journal,
+        key: &'a Key,
+        newest: &'a [Write],
+        below: &'a Cut,
+    ) -> Result<Beside<'a>> {
+        let (mut deletes, mut ancestors) = (Vec::new(), Vec::new());
+        let apart = Vec::from_iter(newest.iter().filter(|it| !below.has(it.place)).cloned());
+        for last in self.last_writes(journal, key, apart, Scope::Latest)?.0 {
+            // A delete is in a bulk lane only to stay behind a large value.
+            let (place, is_bulk) = (last.place, last.head(journal).log.lane == Lane::Bulk);
+            let mut goes_on = |write: Write| {
+                let is_apart = !below.has(write.place);
+                let is_found = write.bytes.is_none() && (is_bulk || write.is_of_batch());
+                deletes.extend((is_apart && is_found).then_some(write));
+                is_apart && !is_found
+            };
+            if goes_on(last) {
+                visit_older(journal, &mut self.env.rows, key, place.before(), goes_on)?;
+            }
+        }
+        let mut spares = Vec::from_iter(deletes.iter().flat_map(Write::spares));
+        if !spares.is_empty() {
+            let (shown, orphans) = self.current(journal, key, newest.into(), Scope::Latest)?;
+            spares
+                .retain(|spare| shown.iter().chain(&orphans).all(|it| it.fact != spare.value.fact));
+        }
+        if !deletes.is_empty() {
+            ancestors = self.last_within(journal, key, newest, below)?;
+        }
+        Ok(Beside { key, newest, below, deletes, spares, ancestors })
+    }
+
+    /// The batch to which that write leaves `value`, if any. It leaves nothing that one of its ancestors has ended.
+    pub(super) fn left_to(
+        &mut self,
+        journal: &Journal,
+        beside: &Beside,
+        value: &Target,
+    ) -> Result<Option<Spare>> {
+        let mut spare = beside.spares.iter().find(|it| it.value == value.head).copied();
+        for delete in &beside.deletes {
+            if self.ends(journal, delete, value, beside.below)? {
+                spare = Some(Spare { value: value.head, batch: delete.head(journal) });
+            }
+        }
+        let is_left = spare.is_some()
+            && !self.is_ended(journal, beside.key, &beside.ancestors, (value, beside.below))?;
+        Ok(spare.filter(|_| is_left))
+    }
+
+    /// The same for a write that is held. A delete has no value to leave.
+    pub(super) fn write_left_to(
+        &mut self,
+        journal: &Journal,
+        beside: &Beside,
+        write: &Write,
+    ) -> Result<Option<Spare>> {
+        match beside.has_batches() && write.bytes.is_some() {
+            true => self.left_to(journal, beside, &write.target(journal)),
+            false => Ok(None),
+        }
+    }
+
+    /// The spares without which that write would end a value that it leaves: by descent, or by a stretch of its
+    /// `list`. In a batch or in the spare log, it may come to descend from any settled value.
+    pub(super) fn needed_spares(
+        &mut self,
+        journal: &Journal,
+        beside: &Beside,
+        list: Option<&Dismissed>,
+    ) -> Result<Vec<Spare>> {
+        let (key, newest, mut values) = (beside.key, beside.newest, Vec::new());
+        if !beside.has_batches() {
+            return Ok(Vec::new());
+        }
+        for view in [&journal.root.settled, beside.below] {
+            let last = self.last_within(journal, key, newest, view)?;
+            values.extend(self.standing(journal, key, last, view)?.0);
+        }
+        let stretches = list.into_iter().flatten().filter(|it| !it.is_empty());
+        let stretches = Vec::from_iter(stretches.filter(|it| has_ended(journal, it.log)));
+        let is_in_reach =
+            |write: &&Write| stretches.iter().any(|it| it.log == write.head(journal).log);
+        self.visit_history(
+            journal,
+            key,
+            newest.iter().filter(is_in_reach).cloned().collect(),
+            |write| {
+                let is_covered = stretches.iter().any(|it| it.covers(&write.stretch(journal)));
+                values.extend(is_covered.then(|| write.clone()));
+            },
+        )?;
+        let mut spares = Vec::new();
+        for value in &values {
+            let spare = self.write_left_to(journal, beside, value)?;
+            spares.extend(spare.filter(|it| !spares.contains(it)));
+        }
+        // A stretch may also cover a save that this device has lost.
+        let mut named = if stretches.is_empty() { Vec::new() } else { self.ridden(journal)? };
+        named.extend(beside.deletes.iter().flat_map(Write::hashes));
+        named.extend(beside.spares.iter().map(|it| it.value));
+        named.retain(|head| {
+            stretches
+                .iter()
+                .any(|it| it.log == head.log && (it.first..=it.last).contains(&head.seq))
+        });
+        for head in journal.not_held(&mut self.env.rows, &named)? {
+            let spare =
+                self.left_to(journal, beside, &Target { head, place: None, stretch: None })?;
+            spares.extend(spare.filter(|it| !spares.contains(it)));
+        }
+        Ok(spares)
+    }
+
+    /// The settled batches that a write descends from, if its `list` has no room for all the `spares` that it needs.
+    /// It may descend from no pending one, and so fails if too many are for those.
+    pub(super) fn batches_to_follow(
+        &mut self,
+        journal: &Journal,
+        (spares, below): (&[Spare], &Cut),
+        list: Option<&Dismissed>,
+    ) -> Result<Vec<Head>> {
+        let (room, mut parents) = (room_for_spares(list), Vec::new());
+        for Spare { batch, .. } in spares.iter().filter(|_| spares.len() > room.min(SPARED_FEW)) {
+            if let Some(place) = journal.find(&mut self.env.rows, batch)?
+                && journal.root.settled.has(place)
+                && !below.has(place)
+            {
+                parents.push(self.end_of_batch(journal, place)?);
+            }
+        }
+        if parents.is_empty() && spares.len() > room {
+            let why =
+                "too many values of this key wait for the batches that have moved them: sync first";
+            return Err(Error::Refused(why.into()));
+        }
+        Ok(parents)
+    }
+}
+
+pub(super) fn room_for_spares(list: Option<&Dismissed>) -> usize {
+    list.map_or(0, |it| SPARED_MAX.min(DISMISSED_STRETCHES_MAX.saturating_sub(it.len()) / 2))
+}
+
+/// Whether its seat has left, or has begun a later log. Only then can a stretch of `log` count.
+fn has_ended(journal: &Journal, log: LogId) -> bool {
+    let is_later = |it: LogId| it.seat == log.seat && it.device_stream() > log.device_stream();
+    !journal.epoch.has_device(log.seat) || journal.branches().any(|(_, it)| is_later(it.tip.log))
+}

@@ -1,0 +1,393 @@
+//! A write ends a fixed set of writes, so no replaced value returns and no renamed one loses both names (R5).
+
+use kinfold_core::*;
+
+use crate::space::lists::{compact, set_metered};
+use crate::world::*;
+
+const TABLET: usize = SPARE[0];
+const LAPTOP: usize = SPARE[1];
+const NEW: usize = SPARE[2];
+const DEVICES: [usize; 4] = [OWNER, SECOND, TABLET, LAPTOP];
+const NONE: [&str; 0] = [];
+
+/// Four devices that sleep. Phones meet only directly, so that a test says who gets what.
+fn family() -> World {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &DEVICES[1..], &GUARDIANS, 0);
+    with_guardians(&mut world, &DEVICES);
+    world.set_online(PHONES, false);
+    world
+}
+
+fn meet(world: &mut World, phones: &[usize]) {
+    world.only(phones);
+    world.run_for(60_000);
+    world.only(&[]);
+}
+
+fn with_guardians(world: &mut World, devices: &[usize]) {
+    meet(world, &[devices, &GUARDIANS].concat());
+}
+
+/// While they are, each large value stays pending.
+fn set_guardians_metered(world: &mut World, is_metered: bool) {
+    GUARDIANS.into_iter().for_each(|it| set_metered(world, it, is_metered));
+}
+
+fn large(name: &str) -> Vec<u8> {
+    format!("{name}{}", " ".repeat(70_000)).into_bytes()
+}
+
+/// Moves `value` from "old" to `to`, in a batch that has a large value too if it `is_large`.
+fn rename(world: &mut World, phone: usize, (to, value): (&str, &[u8]), is_large: bool) {
+    let mut changes = vec![KeyEdit::Delete("old".into()), KeyEdit::Put(to.into(), value.into())];
+    changes.extend(is_large.then(|| KeyEdit::Put("cover".into(), large("cover"))));
+    world.call(phone, |node| node.apply(&changes, &[])).unwrap();
+}
+
+/// The values of "old".
+fn shown(world: &mut World, phone: usize, scope: Scope) -> Vec<String> {
+    let values = world.get(phone, "old", scope).unwrap();
+    values.iter().map(|it| String::from_utf8_lossy(it).trim().into()).collect()
+}
+
+fn settled(world: &mut World, phone: usize) -> Vec<String> {
+    shown(world, phone, Scope::Settled)
+}
+
+/// What a recovery shows, which has only the facts that are acknowledged and still have their bodies.
+fn recovered(world: &mut World) -> Vec<String> {
+    set_guardians_metered(world, false);
+    world.only(&GUARDIANS);
+    let recovery = world.recover(NEW, &GUARDIANS);
+    with_guardians(world, &[NEW]);
+    assert!(world.done(NEW, recovery));
+    settled(world, NEW)
+}
+
+/// All devices hold the acknowledged `value`, and later large ones stay pending.
+fn with_a_shared(value: &[u8]) -> World {
+    let mut world = family();
+    world.put(OWNER, "old", value);
+    with_guardians(&mut world, &DEVICES);
+    set_guardians_metered(&mut world, true);
+    world
+}
+
+#[test]
+fn an_acknowledged_value_outlasts_its_pending_edit_and_rename() {
+    for first in [large("first"), b"first".into()] {
+        let mut world = with_a_shared(&first);
+        world.put(TABLET, "old", &large("edit"));
+        rename(&mut world, TABLET, ("new", &large("edit")), false);
+        meet(&mut world, &[TABLET, OWNER]);
+        world.put(OWNER, "old", b"note");
+        with_guardians(&mut world, &[OWNER]);
+        assert_eq!(shown(&mut world, OWNER, Scope::Latest), ["note"]);
+        assert_eq!(settled(&mut world, OWNER), ["note", "first"]);
+        assert_eq!(recovered(&mut world), ["note", "first"]);
+    }
+}
+
+/// The tablet saves `count` values under the old name, and renames each in a batch that stays pending.
+fn rotate(world: &mut World, count: usize, value: impl Fn(&str) -> Vec<u8>) -> Result<()> {
+    for name in (0..count).map(|it| it.to_string()) {
+        world.call(TABLET, |node| node.put(&"old".into(), &value(&name)))?;
+        rename(world, TABLET, (&name, &value(&name)), true);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_value_loses_its_name_however_many_renames_are_pending() {
+    for (value, count) in [(large as fn(&str) -> Vec<u8>, 1), (|it| it.into(), 13)] {
+        let mut world = with_a_shared(&value("first"));
+        rename(&mut world, TABLET, ("new", &value("first")), true);
+        rotate(&mut world, 12, value).unwrap();
+        meet(&mut world, &[TABLET, OWNER]);
+        with_guardians(&mut world, &[OWNER]);
+        world.put(OWNER, "old", b"note");
+        with_guardians(&mut world, &[OWNER]);
+        let values = settled(&mut world, OWNER);
+        assert_eq!((&*values[0], values.len()), ("note", 1 + count), "{values:?}");
+        assert!(values.contains(&"first".into()));
+        set_guardians_metered(&mut world, false);
+        with_guardians(&mut world, &[OWNER]);
+        assert_eq!(settled(&mut world, OWNER), ["note"]);
+    }
+}
+
+#[test]
+fn a_save_that_cannot_spare_all_renamed_values_is_refused_until_they_settle() {
+    let mut world = family();
+    let refusal = rotate(&mut world, 70, |it| it.into());
+    assert!(matches!(refusal, Err(Error::Refused(why)) if why.contains("sync first")));
+    with_guardians(&mut world, &[TABLET]);
+    // A metered device now has to fetch those batches for the note.
+    set_metered(&mut world, OWNER, true);
+    world.put(TABLET, "old", b"note");
+    with_guardians(&mut world, &[TABLET, OWNER]);
+    assert_eq!(settled(&mut world, OWNER), ["note"]);
+    assert_eq!(world.settled(OWNER, "0"), [b"0"]);
+}
+
+#[test]
+fn a_renamed_value_stays_gone_though_a_second_rename_of_it_is_pending() {
+    for first in [large("first"), b"first".into()] {
+        let mut world = with_a_shared(&first);
+        rename(&mut world, TABLET, ("pending", &first), true);
+        rename(&mut world, OWNER, ("new", b"summary"), false);
+        with_guardians(&mut world, &[OWNER, TABLET]);
+        assert_eq!(settled(&mut world, OWNER), NONE);
+        world.put(OWNER, "old", b"note");
+        with_guardians(&mut world, &[OWNER]);
+        assert_eq!(settled(&mut world, OWNER), ["note"]);
+        assert_eq!(recovered(&mut world), ["note"]);
+    }
+}
+
+#[test]
+fn a_replaced_film_stays_gone_after_an_edit_by_a_device_that_never_had_it() {
+    let mut world = family();
+    world.put(OWNER, "old", &large("film"));
+    with_guardians(&mut world, &[OWNER, TABLET, LAPTOP]);
+    set_guardians_metered(&mut world, true);
+    set_metered(&mut world, SECOND, true);
+    rename(&mut world, TABLET, ("new", &large("film")), false);
+    meet(&mut world, &[TABLET, OWNER]);
+    for phone in [OWNER, LAPTOP] {
+        world.put(phone, "old", b"note");
+    }
+    with_guardians(&mut world, &[OWNER, LAPTOP, SECOND]);
+    assert_eq!(settled(&mut world, OWNER), ["note", "note"]);
+    world.put(SECOND, "old", b"merged");
+    with_guardians(&mut world, &[OWNER, SECOND]);
+    assert_eq!(settled(&mut world, OWNER), ["merged"]);
+}
+
+#[test]
+fn a_metered_device_shows_a_renamed_photo_until_it_has_the_rename() {
+    let mut world = with_a_shared(&large("photo"));
+    set_guardians_metered(&mut world, false);
+    set_metered(&mut world, TABLET, true);
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    with_guardians(&mut world, &[OWNER]);
+    world.put(OWNER, "old", b"note");
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    assert_eq!(settled(&mut world, TABLET), ["note", "photo"]);
+    set_metered(&mut world, TABLET, false);
+    with_guardians(&mut world, &[TABLET]);
+    assert_eq!(settled(&mut world, TABLET), ["note"]);
+}
+
+#[test]
+fn a_note_under_the_old_name_is_in_the_main_lane_and_so_has_a_second_copy() {
+    let mut world = with_a_shared(&large("photo"));
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    let batch = ["old", "other"].map(|it| KeyEdit::Put(it.into(), b"note".into()));
+    let mut saves = world.call(OWNER, |node| node.apply(&batch, &[])).unwrap();
+    saves.push(world.put(OWNER, "old", b"edit"));
+    assert!(saves.iter().all(|it| it.log.lane == Lane::Main));
+}
+
+/// The tablet has saved more versions than a list holds, and the owner has replaced them by `value`.
+/// Only the first was ever sent to the guardians.
+fn with_riders(value: &[u8]) -> World {
+    let mut world = family();
+    world.put(TABLET, "old", &large("first"));
+    meet(&mut world, &[TABLET, LAPTOP]);
+    (0..45).for_each(|_| _ = world.put(TABLET, "old", &large("later")));
+    meet(&mut world, &[TABLET, OWNER]);
+    world.put(OWNER, "old", value);
+    world.put(OWNER, "other", b"note");
+    set_guardians_metered(&mut world, true);
+    set_metered(&mut world, SECOND, true);
+    with_guardians(&mut world, &[OWNER, SECOND]);
+    world.call(SECOND, |node| node.delete(&"old".into())).unwrap();
+    with_guardians(&mut world, &[SECOND]);
+    set_guardians_metered(&mut world, false);
+    world
+}
+
+#[test]
+fn a_rider_hides_nothing_for_a_device_that_lacked_its_write() {
+    let mut world = with_riders(&large("final"));
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(recovered(&mut world), ["first"]);
+}
+
+/// `phone` has what is replaced dropped, while the other devices sleep.
+fn compact_alone(world: &mut World, phone: usize) {
+    let phones = [&[phone], &GUARDIANS[..]].concat();
+    world.only(&phones);
+    world.propose(phone, Operation::Compact);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    compact(world, &phones);
+    world.only(&[]);
+    assert_eq!(world.call(phone, Node::space).unwrap().waiting_bytes, 0);
+}
+
+#[test]
+fn a_compaction_keeps_a_replaced_write_while_only_its_riders_end_another() {
+    let mut world = family();
+    world.put(TABLET, "old", &large("first"));
+    meet(&mut world, &[TABLET, LAPTOP]);
+    set_metered(&mut world, SECOND, true);
+    (0..45).for_each(|_| _ = world.put(TABLET, "old", &large("later")));
+    meet(&mut world, &[TABLET, OWNER]);
+    world.put(OWNER, "old", b"note");
+    ["1", "2"].into_iter().for_each(|it| _ = world.put(OWNER, "other", it.as_bytes()));
+    meet(&mut world, &[OWNER, SECOND]);
+    with_guardians(&mut world, &[SECOND]);
+    world.put(SECOND, "old", b"edit");
+    compact_alone(&mut world, SECOND);
+    assert_eq!(world.get(SECOND, "other", Scope::History).unwrap(), [b"2"]);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(recovered(&mut world), ["edit"]);
+}
+
+#[test]
+fn a_compaction_keeps_a_replaced_write_while_only_that_ends_a_spared_value() {
+    let mut world = family();
+    world.put(TABLET, "old", &large("film"));
+    meet(&mut world, &[TABLET, OWNER, LAPTOP]);
+    world.put(LAPTOP, "old", b"over the film");
+    rename(&mut world, OWNER, ("new", &large("film")), false);
+    world.put(OWNER, "old", b"note");
+    ["1", "2"].into_iter().for_each(|it| _ = world.put(OWNER, "other", it.as_bytes()));
+    set_guardians_metered(&mut world, true);
+    set_metered(&mut world, SECOND, true);
+    [LAPTOP, OWNER].into_iter().for_each(|it| with_guardians(&mut world, &[it, SECOND]));
+    world.put(SECOND, "old", b"merged");
+    compact_alone(&mut world, SECOND);
+    assert_eq!(world.get(SECOND, "other", Scope::History).unwrap(), [b"2"]);
+    set_guardians_metered(&mut world, false);
+    with_guardians(&mut world, &[TABLET]);
+    assert_eq!(recovered(&mut world), ["merged"]);
+}
+
+#[test]
+fn what_one_release_has_hidden_stays_hidden_while_a_later_one_waits_for_a_film() {
+    let mut world = with_a_shared(&large("scan"));
+    set_guardians_metered(&mut world, false);
+    world.put(SECOND, "old", &large("edit"));
+    with_guardians(&mut world, &[SECOND, OWNER]);
+    compact_alone(&mut world, OWNER);
+    // This device never has the scan's body, so it does not list it.
+    let phone = world.enlist(OWNER, Role::Device, &[NEW])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    with_guardians(&mut world, &[OWNER, NEW]);
+    world.put(NEW, "old", b"note");
+    compact_alone(&mut world, NEW);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(settled(&mut world, LAPTOP), ["note"]);
+    ["1", "2"].into_iter().for_each(|it| _ = world.put(NEW, "film", &large(it)));
+    compact_alone(&mut world, NEW);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    let values = world.call(LAPTOP, |node| node.get(&"old".into(), Scope::Settled)).unwrap();
+    assert_eq!(Vec::from_iter(values.iter().map(|it| it.bytes)), [4]);
+}
+
+#[test]
+fn a_sleeper_that_has_only_half_of_a_rename_says_that_it_is_catching_up() {
+    let mut world = with_a_shared(b"draft");
+    set_guardians_metered(&mut world, false);
+    rename(&mut world, OWNER, ("new", b"draft"), false);
+    world.put(OWNER, "new", &large("scan"));
+    compact_alone(&mut world, OWNER);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    world.restart(LAPTOP);
+    assert_eq!(world.get(LAPTOP, "new", Scope::Latest), Err(Error::Busy(Busy::CatchingUp)));
+    set_metered(&mut world, LAPTOP, false);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert!(world.settled(LAPTOP, "new") == [large("scan")] && settled(&mut world, LAPTOP) == NONE);
+}
+
+#[test]
+fn a_release_hides_a_spared_photo_only_once_its_rename_has_come() {
+    let mut world = with_a_shared(&large("photo"));
+    set_guardians_metered(&mut world, false);
+    set_metered(&mut world, LAPTOP, true);
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    world.put(OWNER, "old", b"note");
+    compact_alone(&mut world, OWNER);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(settled(&mut world, LAPTOP), ["note", "photo"]);
+}
+
+#[test]
+fn the_history_has_a_write_before_one_that_it_dismisses_by_place() {
+    let mut world = family();
+    world.put(TABLET, "old", &large(&format!("first{}", " ".repeat(500_000))));
+    meet(&mut world, &[TABLET, OWNER]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    set_guardians_metered(&mut world, true);
+    with_guardians(&mut world, &[OWNER]);
+    ["second", "third"].into_iter().for_each(|it| _ = world.put(OWNER, "old", it.as_bytes()));
+    assert_eq!(shown(&mut world, OWNER, Scope::History), ["third", "second", "first"]);
+}
+
+fn pending(world: &mut World, phone: usize) -> Vec<String> {
+    let entries =
+        world.call(phone, |node| node.list_pending(&"".into(), None, 9, Scope::Latest)).unwrap().0;
+    entries.into_iter().map(|it| it.key.name).collect()
+}
+
+#[test]
+fn a_key_is_pending_while_its_renames_delete_is() {
+    let mut world = with_a_shared(&large("photo"));
+    rename(&mut world, TABLET, ("new", &large("photo")), false);
+    meet(&mut world, &[TABLET, OWNER]);
+    world.put(OWNER, "old", b"note");
+    with_guardians(&mut world, &[OWNER]);
+    assert_eq!(pending(&mut world, OWNER), ["new", "old"]);
+}
+
+/// The owner holds what the tablet has saved since its removal.
+fn with_orphans(save: impl FnOnce(&mut World)) -> World {
+    let mut world = with_a_shared(b"own");
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    save(&mut world);
+    meet(&mut world, &[TABLET, LAPTOP]);
+    with_guardians(&mut world, &[OWNER]);
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    world
+}
+
+#[test]
+fn a_key_is_pending_while_it_has_an_orphaned_delete() {
+    let mut world = with_orphans(|world| {
+        world.call(TABLET, |node| node.delete(&"old".into())).unwrap();
+    });
+    assert_eq!(pending(&mut world, LAPTOP), ["old"]);
+}
+
+#[test]
+fn the_history_begins_with_what_shows() {
+    let mut world = with_orphans(|world| {
+        ["1", "2"].into_iter().for_each(|it| _ = world.put(TABLET, "old", it.as_bytes()));
+    });
+    assert_eq!(shown(&mut world, LAPTOP, Scope::Latest), ["own", "2"]);
+    assert_eq!(shown(&mut world, LAPTOP, Scope::History), ["own", "2", "1"]);
+}
+
+#[test]
+fn a_value_that_only_a_pending_write_has_replaced_never_comes_first() {
+    let mut world = family();
+    world.put(OWNER, "old", &large(&format!("first{}", " ".repeat(500_000))));
+    with_guardians(&mut world, &[OWNER]);
+    meet(&mut world, &[OWNER, TABLET]);
+    world.put(TABLET, "old", b"second");
+    set_metered(&mut world, LAPTOP, true);
+    meet(&mut world, &[TABLET, LAPTOP]);
+    world.put(LAPTOP, "old", b"third");
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    with_guardians(&mut world, &[OWNER]);
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    assert_eq!(settled(&mut world, OWNER), ["third", "first"]);
+}

@@ -1,0 +1,9 @@
+# Checks that changed with the one rule for values
+
+| Check | Demanded | Demands now |
+| --- | --- | --- |
+| `the_renaming_phones_save_under_the_old_name_leaves_the_photo_to_the_rename` | The note waits behind the rename, so the settled view has only the photo. | The note is acknowledged, and the photo shows after it. The rest is the same. |
+| `the_history_has_another_devices_later_values_before_an_orphan_behind_a_damaged_save` | After two later edits, the history is 4, 3, 2, 1, where 2 is a parked orphan. | It is 4, 2, 3, 1. A read shows the orphan, and the history has all that shows before any replaced value. |
+| The model `agreement/spared.rs` | With one photo and one rename, the photo neither loses its name nor returns. | `agreement/ending.rs` demands both for any values and renames, with riders, forks, damage and compactions. |
+| The planted bug `orphan-comes-back` | | The same line, which has moved to `values/ending.rs`. |
+| The hostile simulator's ledger | A put may be gone only if a save that stands held its first fact. | Or if that save's phone had shown its value as settled. A new seat repeats a put as another fact, so seed 88100032 of `edits` was failed wrongly. |
