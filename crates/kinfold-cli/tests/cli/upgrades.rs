@@ -6,7 +6,7 @@ use std::path::Path;
 use kinfold::cells::{Description, LocalRelay, Operator};
 use kinfold::{Relay, RelayOptions};
 use kinfold_cli::cluster::{Cluster, DESCRIPTION, Lifetime, text};
-use kinfold_core::layout::Kept;
+use kinfold_core::layout::{Kept, Layout};
 use kinfold_fleet::ports::Ports;
 use serde_json::{Value, json};
 
@@ -62,8 +62,8 @@ fn a_move_goes_on_from_its_parcel() {
 }
 
 /// A cell on ports of its own, and its address. It has the keys of the fixture's `relay` and `cells`, and the
-/// bucket of the latter. `fill` gets each relay's name before that starts.
-fn start_cell(fixture: &Path, fill: impl Fn(&str)) -> (Cluster, String) {
+/// bucket of the latter. `fill` may put more into its folder before `init`.
+fn start_cell(fixture: &Path, fill: impl Fn(&Path, &Description)) -> (Cluster, String) {
     let mut cell =
         Cluster::open(Path::new(PROGRAM), &fixture.join("today"), Lifetime::Attached).unwrap();
     let ports = [(); 3].map(|()| {
@@ -77,9 +77,9 @@ fn start_cell(fixture: &Path, fill: impl Fn(&str)) -> (Cluster, String) {
     description.settings = serde_json::from_value(settings).unwrap();
     description.save(&cell.home(DESCRIPTION)).unwrap();
     fs::copy(fixture.join("cells/service.key"), cell.home("service.key")).ok();
+    fill(&cell.home(""), &description);
     description.init(&cell.home("")).unwrap();
     for name in cell.relays() {
-        fill(&name);
         cell.start(&name).unwrap();
     }
     let status = ["service", "status", &config(&cell)];
@@ -95,7 +95,7 @@ fn config(cell: &Cluster) -> String {
 fn a_relay_with_its_bucket_is_imported_into_a_cell() {
     for release in RELEASES {
         let (folder, mut phones) = unpack(release);
-        let (cell, address) = start_cell(folder.path(), |_| {});
+        let (cell, address) = start_cell(folder.path(), |_, _| {});
         make_original(&phones.home("relay"));
         let relay = phones.home("relay").display().to_string();
         let contact = format!("--relay={}", phones.contact("relay").unwrap());
@@ -111,13 +111,20 @@ fn a_cell_starts_on_its_folders_and_serves_the_journal() {
         let (folder, mut phones) = unpack(release);
         let old = phones.home("cells");
         let operator = Operator::load(&old.join(DESCRIPTION)).unwrap().unwrap();
-        let (_cell, address) = start_cell(folder.path(), |name| {
-            let kept: Kept =
-                kinfold::read_toml(&old.join(name).join("data/kept-layout.toml")).unwrap();
-            assert_eq!(&kept.layout, operator.layout());
-            let home = folder.path().join("today").join(name);
-            fs::rename(old.join(name).join("data"), home.join("data")).unwrap();
-            make_original(&home);
+        let (_cell, address) = start_cell(folder.path(), |today, description| {
+            // Only the addresses change, in the service's next layout.
+            let (last, mut plan) = (operator.layout(), operator.layout().plan().clone());
+            for (relay, described) in plan.relays.iter_mut().zip(&description.relays) {
+                let [former, home] = [&*old, today].map(|it| it.join(&relay.name));
+                let kept: Kept = kinfold::read_toml(&former.join("data/kept-layout.toml")).unwrap();
+                assert_eq!(&kept.layout, last);
+                fs::rename(former, &home).unwrap();
+                make_original(&home);
+                relay.address = described.address.clone();
+            }
+            let signer = kinfold::open_key_file(&old.join("layout.key")).unwrap();
+            let next = Layout::sign(last.number() + 1, plan, last.service(), &signer).unwrap();
+            fs::write(today.join("layout.toml"), toml::to_string(&next).unwrap()).unwrap();
         });
         assert_refills(&mut phones, &address);
     }
@@ -127,7 +134,7 @@ fn a_cell_starts_on_its_folders_and_serves_the_journal() {
 fn a_backup_of_cells_fills_an_empty_cell() {
     for release in SINCE_0_10_0 {
         let (folder, mut phones) = unpack(release);
-        let (cell, address) = start_cell(folder.path(), |_| {});
+        let (cell, address) = start_cell(folder.path(), |_, _| {});
         let backup = phones.home("cells/backup").display().to_string();
         cell.run("", &["service", "restore", &backup, &config(&cell)]).unwrap();
         assert_refills(&mut phones, &address);

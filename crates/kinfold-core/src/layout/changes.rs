@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::plan::refuse;
 use super::{Layout, Plan, PlannedRelay, Post, Retired, Stage};
+use crate::crypto::SigningSecret;
 use crate::limits::LAYOUT_RELAYS_MAX;
 use crate::{Cell, PeerKey, Result};
 
@@ -65,6 +66,14 @@ impl Staffing {
             }
         }
         Ok(plan)
+    }
+
+    /// The layout with which a service begins. It is `fresh`, unless the service follows a loss.
+    pub fn first(&self, fresh: Layout, signer: &SigningSecret) -> Result<Layout> {
+        if self.lost.is_empty() {
+            return Ok(fresh);
+        }
+        Layout::sign(self.number_after(&fresh), self.plan_after(&fresh)?, fresh.service(), signer)
     }
 
     pub(super) fn number_after(&self, last: &Layout) -> u64 {

@@ -54,7 +54,8 @@ impl Description {
         let layout = match last.clone() {
             None => {
                 let signer = open_key_file(&folder.join(LAYOUT_KEY))?;
-                Layout::sign(1, plan, PeerKey(secret.public()), &signer)?
+                let first = Layout::sign(1, plan.clone(), PeerKey(secret.public()), &signer)?;
+                Staffing { sites: plan.sites, relays: plan.relays, lost }.first(first, &signer)?
             }
             Some(last)
                 if lost.is_empty()

@@ -10,7 +10,7 @@ use kinfold_core::layout::{Kept, Layout, Post, Reply, Request};
 use tokio::time::sleep;
 
 use super::lanes::{Lane, Lanes};
-use super::{Context, View};
+use super::{Between, Context, View};
 use crate::cells::greeting::{Greeting, Purpose};
 use crate::net::Reader;
 use crate::relay::supervisor::Stop;
@@ -18,6 +18,8 @@ use crate::{Error, Result};
 
 /// How often a relay asks one that should have dialled it, and has not, for its layout.
 const ASK_EVERY: Duration = Duration::from_secs(2);
+/// How often it tries again to save a layout.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// The relay of `layout` whose own key is `key`.
 pub fn post_in(layout: &Layout, key: PeerKey) -> Result<Post> {
@@ -30,6 +32,21 @@ pub fn post_in(layout: &Layout, key: PeerKey) -> Result<Post> {
         None => format!("layout {number} has no relay with the key in `cells.own_key_file`"),
     };
     layout.relay_with(key).cloned().ok_or_else(|| Error::Refused(absent()))
+}
+
+impl Between {
+    fn meet(&self, layout: &Layout) {
+        self.met.send_if_modified(|met| {
+            layout.is_later_than(met).then(|| *met = layout.clone()).is_some()
+        });
+    }
+
+    /// Returns once it has met a later layout than this. No round may end under this one from then on.
+    pub(super) async fn until_outdated(&self, layout: &Layout) -> io::Error {
+        self.met.subscribe().wait_for(|met| met.is_later_than(layout)).await.ok();
+        let number = self.met.borrow().number();
+        io::Error::other(format!("this relay has yet to save layout {number}"))
+    }
 }
 
 impl Context {
@@ -47,7 +64,8 @@ impl Context {
         } else if layout.number() < theirs.layout_number {
             let later: Layout =
                 postcard::from_bytes(&reader.next_frame().await?).map_err(io::Error::other)?;
-            self.change_kept(move |kept| kept.meet(&later)).await?;
+            self.between.meet(&later);
+            self.change_kept(|_| {}).await?;
         }
         Greeting::new(theirs.purpose, layout).agree_with(theirs)
     }
@@ -70,9 +88,19 @@ impl Context {
         }
     }
 
+    /// Takes a layout that could not be saved, though nobody may show it again.
+    pub(super) async fn keep_saving(self) {
+        loop {
+            self.between.until_outdated(&self.between.layout()).await;
+            sleep(SAVE_EVERY).await;
+            self.change_kept(|_| {}).await.ok();
+        }
+    }
+
     /// Replies to one request, and waits until the command hangs up.
     pub(super) async fn obey(&self, mut reader: Reader) -> io::Result<Infallible> {
         let request: Request = serde_json::from_slice(&reader.next_frame().await?)?;
+        self.between.meet(&request.layout);
         let kept = self.change_kept(move |kept| kept.obey(&request)).await?;
         let figures = self.opening.mailboxes.cell_figures(self.service.clock.now());
         let bucket = self.service.bucket.as_ref().zip(self.between.post.cell);
@@ -80,42 +108,43 @@ impl Context {
         super::tell_operator(reader, &Reply { kept, figures, has_word }).await
     }
 
-    /// Returns once the result is synced, and the relay works under its layout.
+    /// Returns once the result is synced, and the relay works under the highest layout that it has met.
     async fn change_kept(
         &self,
         change: impl FnOnce(&mut Kept) + Send + 'static,
     ) -> io::Result<Kept> {
         let context = self.clone();
         let work = move || {
-            let mut kept = context.between.kept.lock();
+            let Self { service, between, .. } = &context;
+            let mut kept = between.kept.lock();
             let mut next = kept.clone();
+            next.meet(&between.met.borrow());
             change(&mut next);
-            if next != *kept {
-                context.between.files.save(&next)?;
-                *kept = next.clone();
-            }
-            context.adopt(&next.layout).map(|()| next)
+            let saved = if next == *kept { Ok(()) } else { between.files.save(&next) };
+            let dismiss = |error: &Error| drop(service.stop.send(Stop::Dismissed(error.clone())));
+            let post = post_in(&next.layout, between.post.key).inspect_err(dismiss)?;
+            saved?;
+            *kept = next.clone();
+            context.adopt(&next.layout, &post);
+            Ok(next)
         };
-        self.service.waits.spawn(work).await?.map_err(|error| {
+        self.service.waits.spawn(work).await?.map_err(|error: Error| {
             tracing::error!(%error, "cannot take a layout, or a command's lock");
             io::Error::other(error.to_string())
         })
     }
 
-    fn adopt(&self, layout: &Layout) -> Result<()> {
+    fn adopt(&self, layout: &Layout, post: &Post) {
         let (Self { service, between, opening, .. }, last) = (self, self.between.view());
         if !layout.is_later_than(&last.layout) {
-            return Ok(());
+            return;
         }
-        let dismiss = |error: &Error| drop(service.stop.send(Stop::Dismissed(error.clone())));
-        let post = post_in(layout, between.post.key).inspect_err(dismiss)?;
         let (layout, lanes) =
-            (Arc::new(layout.clone()), Lanes::new(layout, &post, Some(&last.lanes)));
+            (Arc::new(layout.clone()), Lanes::new(layout, post, Some(&last.lanes)));
         opening.forwarder.iter().for_each(|it| it.adopt(&layout, service.clock.now()));
         tracing::info!(number = layout.number(), "new layout");
         let view = Arc::new(View { layout, lanes });
         *between.view.write() = view.clone();
         view.lanes.all().filter(|lane| !last.lanes.has(lane)).for_each(|lane| self.watch(lane));
-        Ok(())
     }
 }

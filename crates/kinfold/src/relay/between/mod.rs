@@ -19,6 +19,7 @@ use kinfold_core::layout::{Kept, Layout, Post};
 use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Revision, Time, TwinLane};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use self::lanes::{Lane, Lanes, Turn};
@@ -39,6 +40,8 @@ pub struct Between {
     /// No layout changes any of it but the address.
     pub post: Post,
     view: RwLock<Arc<View>>,
+    /// The highest layout that it has met. While that has yet to be saved and to take effect, it works with no twin.
+    met: watch::Sender<Layout>,
     /// Held while it is synced and takes effect.
     kept: Mutex<Kept>,
     files: KeptFiles,
@@ -78,6 +81,7 @@ impl Between {
             credentials: Credentials::new(&secret),
             settings: Settings::between_relays(),
             view: RwLock::new(Arc::new(View { layout: Arc::new(kept.layout.clone()), lanes })),
+            met: watch::Sender::new(kept.layout.clone()),
             kept: Mutex::new(kept),
             files,
             post,
@@ -104,6 +108,7 @@ impl Between {
         let (service, between, opening) = (service.clone(), self.clone(), opening.clone());
         let context = Context { service, between, opening, host: host.clone() };
         self.view().lanes.all().for_each(|lane| context.watch(lane));
+        host.spawn(context.clone().keep_saving());
         self.listener.add(&host, move |reader| Box::pin(context.clone().answer(reader)));
         Joined(host, self.clone())
     }
@@ -239,7 +244,11 @@ impl Context {
         reader: Reader,
     ) -> io::Result<Infallible> {
         match turn.purpose() {
-            Purpose::Twin(lane) => twin::pump(self, (turn, lane, revision), reader).await,
+            Purpose::Twin(lane) => tokio::select! {
+                biased;
+                outdated = self.between.until_outdated(layout) => Err(outdated),
+                ended = twin::pump(self, (turn, lane, revision), reader) => ended,
+            },
             Purpose::Trunk => trunk::pump(self, (turn, layout, revision), reader).await,
             Purpose::Status
             | Purpose::Command

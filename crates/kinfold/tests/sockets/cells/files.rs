@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use kinfold::cells::{Description, LocalRelay};
+use kinfold::layout::Kept;
 use kinfold::{Relay, RelayOptions};
 
 use super::service::own_address;
@@ -154,4 +155,43 @@ async fn a_relay_opens_only_its_own_cells_data_folder() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_relay_refuses_a_data_folder_that_had_another_signers_layouts() {
+    let [former, anew] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let layout = description().init(former.path()).unwrap();
+    fs::copy(former.path().join("service.key"), anew.path().join("service.key")).unwrap();
+    description().init(anew.path()).unwrap();
+    let [own, other] = [&former, &anew]
+        .map(|it| RelayOptions::load(&it.path().join("relay-0/relay.toml")).unwrap());
+    let run = async |options: &RelayOptions| {
+        Relay::start(RelayOptions { data: own.data.clone(), ..options.clone() })
+            .await?
+            .close()
+            .await
+    };
+    let assert_refused = async || {
+        let (before, error) = (files(&own.data), run(&other).await.unwrap_err().to_string());
+        assert!(error.contains("another `layout.key`") && files(&own.data) == before, "{error}");
+    };
+    run(&own).await.unwrap();
+    assert_refused().await;
+
+    // The first release with cells left only its kept layout.
+    fs::remove_file(own.data.join(format!("of-signer-{:.16}", layout.signer()))).unwrap();
+    let kept = toml::to_string(&Kept::new(layout)).unwrap();
+    fs::write(own.data.join("kept-layout.toml"), kept).unwrap();
+    assert_refused().await;
+    run(&own).await.unwrap();
+}
+
+#[test]
+fn a_first_init_heeds_which_cells_are_lost() {
+    let (folder, description) = (tempfile::tempdir().unwrap(), description_of(2));
+    let init = |cell| description.init_after_loss(folder.path(), [cell].into(), |_| {});
+    assert!(init(7).unwrap_err().to_string().contains("no cell 7"));
+    let layout = init(1).unwrap();
+    assert_eq!([0, 255].map(|it| layout.generation_of(&[it; 32])), [1, layout.number()]);
+    assert!(layout.number() > 1);
 }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 
 use kinfold::cells::Operator;
-use kinfold::layout::{Goal, Partition};
+use kinfold::layout::{Goal, Layout, Partition, Staffing};
 use kinfold::{Relay, RelayOptions};
 
 use super::owners_in_two_cells;
 use super::service::Service;
-use crate::cluster::{eventually, save};
+use crate::cluster::{eventually, save, soon};
 
 async fn mailboxes(service: &Service, expected: &[u64]) {
     for (index, count) in expected.iter().enumerate() {
@@ -115,4 +116,52 @@ async fn two_lost_sites_are_replaced_under_a_new_generation() {
     }
     save(&ann, "note", b"after").await;
     service.whole().await;
+}
+
+/// Keeps a relay from saving any layout. Removing the folder that it returns ends that.
+fn block_layouts(service: &Service, index: usize) -> PathBuf {
+    let kept = service.settings(index).with_file_name("data/kept-layout.toml");
+    fs::remove_file(&kept).ok();
+    fs::create_dir(&kept).unwrap();
+    kept
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_relays_stop_though_they_cannot_save_the_layout() {
+    let mut service = Service::start(1, 3).await;
+    let old = [0, 1].map(|index| (block_layouts(&service, index), service.relays[index].clone()));
+    for index in [0, 1] {
+        service.describe(index, &format!("new-{index}"), Some(0)).await;
+    }
+    service.description.init_after_loss(&service.folder(), [0].into(), |_| {}).unwrap();
+    for (_, relay) in old {
+        let why = soon(relay.stopped()).await.unwrap_err().to_string();
+        assert!(why.contains("has been replaced or removed"), "{why}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_that_cannot_save_a_later_layout_end_no_round_until_they_can() {
+    let service = Service::start(1, 3).await;
+    let blocked = [0, 1].map(|index| block_layouts(&service, index));
+    // The third relay starts under a layout that follows a loss.
+    service.relays[2].kill().await;
+    let first = service.operator().layout().clone();
+    let (sites, relays) = (first.plan().sites.clone(), first.plan().relays.clone());
+    let plan = Staffing { sites, relays, lost: [0].into() }.plan_after(&first).unwrap();
+    let signer = kinfold::open_key_file(&service.folder().join("layout.key")).unwrap();
+    let later = Layout::sign(1001, plan, first.service(), &signer).unwrap();
+    let file = service.settings(2).with_file_name("layout.toml");
+    fs::write(file, toml::to_string(&later).unwrap()).unwrap();
+    let third = service.start_relay(2).await;
+    service.fault(0, "relay-1", "has yet to save layout 1001").await;
+
+    // Nobody shows them that layout again.
+    third.kill().await;
+    blocked.iter().for_each(|it| fs::remove_dir(it).unwrap());
+    let is_linked = async || {
+        let status = service.status(0).await;
+        (status.layout_number == 1001 && status.twins[0].fault.is_none()).then_some(())
+    };
+    eventually("both to take the layout", is_linked).await;
 }
