@@ -151,6 +151,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A mailbox is a cache](mailbox-cache.md)
 - [What a mailbox keeps](mailbox-disk.md)
 - [Overload: go by waiting time, not by counts](overload.md)
+- [One budget for what links make a relay hold](a-budget-for-links.md)
 - [Who may found a mailbox](passes.md)
 - [Pushes that make saves prompt](pushes.md)
 - [One budget for all relays of a service](pushes-on-a-service.md)

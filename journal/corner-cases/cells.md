@@ -174,7 +174,7 @@ A frame is confirmed once all its parts are. The legs that are sending share the
 | If | The front |
 | --- | --- |
 | A leg ends, or its relay has not replied for 2 s | Ends the link with `Elsewhere` |
-| The relay's fronts hold 128 MiB that no cell has taken | Ends a link that sends over 32 KiB with `Busy`. At 256 MiB, any link that sends. |
+| The relay's links hold 160 MiB of its [budget](../a-budget-for-links.md) | Ends a link that sends over 32 KiB with `Busy`. At 256 MiB, any link that sends. |
 | No relay of a cell has served for 5 s, while another cell does | Says `Busy` for that cell's journals, and goes on with the others |
 | The phone seeks its seats | Asks all relays, and answers once two sure ones of each cell have |
 | The phone gives a push token | Passes it to the cell of the phone's own key |

@@ -1,6 +1,6 @@
 //! Facts, as replicas store and send them: in runs that share one signature (R1).
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::crypto::Signature;
 use crate::journal::Away;
@@ -25,8 +25,35 @@ pub(crate) struct Run {
     pub parents: Vec<Head>,
     /// Set if the first fact is a base.
     pub base: Option<Base>,
+    #[serde(deserialize_with = "read_bodies")]
     pub bodies: Vec<FactBody>,
     pub signature: Signature,
+}
+
+/// Two bytes can stand for a body, so a list that no run has is refused before it has taken their room.
+fn read_bodies<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<FactBody>, D::Error> {
+    struct Bodies;
+
+    impl<'de> de::Visitor<'de> for Bodies {
+        type Value = Vec<FactBody>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "at most {RUN_FACTS_MAX} bodies")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Self::Value, A::Error> {
+            let mut bodies = Vec::with_capacity(list.size_hint().unwrap_or(0).min(RUN_FACTS_MAX));
+            while let Some(body) = list.next_element()? {
+                if bodies.len() == RUN_FACTS_MAX {
+                    return Err(de::Error::invalid_length(RUN_FACTS_MAX + 1, &self));
+                }
+                bodies.push(body);
+            }
+            Ok(bodies)
+        }
+    }
+
+    deserializer.deserialize_seq(Bodies)
 }
 
 /// Names a commit, by the epoch that it began, and a quorum of its closings (R11).

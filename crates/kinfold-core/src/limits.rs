@@ -12,6 +12,10 @@ pub const FRAME_BYTES_MAX: usize = 1 << 20;
 pub const FRAME_BYTES_FULL: usize = 64 << 10;
 /// The most messages in a frame, which take up to 4 MiB once decoded. More end the link.
 pub const FRAME_MESSAGES_MAX: usize = 4 * LINK_CHANNELS_MAX;
+/// What those may take with all their lists and facts. More ends the link.
+pub const FRAME_WEIGHT_BYTES_MAX: usize = 12 << 20;
+/// How often a frame's other words about one journal count, such as its passes. No phone says one more often.
+pub(crate) const FRAME_REPEATS_MAX: usize = 16;
 /// The largest statement, commit or run of facts.
 pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
 /// The kinds of statement that can travel in envelopes. Each member has one slot in each, and a
@@ -151,7 +155,9 @@ pub const LINK_CHANNELS_MAX: usize = 2048;
 /// What a link may have unconfirmed of small things, which need no credit. Past it, questions are
 /// answered `busy`, and news waits.
 pub const LINK_SMALL_BYTES_MAX: usize = 512 << 10;
-/// The same while the node's gate is full. A sender asks for a confirmation at this much.
+/// Past this, a relay says `busy` even to a question whose answer would be short.
+pub const LINK_SWAMPED_BYTES: usize = 2 * LINK_SMALL_BYTES_MAX;
+/// As [`LINK_SMALL_BYTES_MAX`], while the node's gate is full. A sender asks for a confirmation at this much.
 pub const LINK_SMALL_BYTES_MIN: usize = 32 << 10;
 /// The credit that a receiver gives until the path has shown what it carries.
 pub const CREDIT_BYTES_FIRST: usize = 1 << 20;
@@ -259,6 +265,8 @@ pub const REQUESTS_MAX: usize = 16;
 pub(crate) const OBJECTIONS_MAX: usize = REQUESTS_MAX - 3;
 /// The longest FCM token or Web Push endpoint. A longer one is refused.
 pub const PUSH_TOKEN_BYTES_MAX: usize = 2048;
+/// The message that brings a token, with its keys. A longer one ends the link.
+pub(crate) const REGISTRATION_BYTES_MAX: usize = PUSH_TOKEN_BYTES_MAX + 512;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.
 pub const PUSH_NOTES_MAX: usize = 1 << 18;
@@ -280,9 +288,13 @@ pub const PARTITIONS: usize = 1024;
 /// What a relay may have forwarded on one leg that its visit has yet to take, and one frame more. At it, the phone's
 /// further frames wait in its socket.
 pub const LEG_WINDOW_BYTES: u64 = 256 << 10;
-/// What all fronts of a relay may hold of phones' frames that no cell has taken yet. With half of it, a frame of over
-/// [`LINK_SMALL_BYTES_MIN`] ends its link with `busy`, so that saves and votes still pass. With all of it, any frame does.
-pub const FRONTS_BYTES_MAX: usize = 256 << 20;
+/// A relay's budget for all that its links make it hold: frames that wait or are decoded, answers that wait for a commit,
+/// and what is noted for later. A link that wants more than is left hears `busy`, and ends.
+pub const BUDGET_BYTES_MAX: usize = 256 << 20;
+/// A link that holds no more than this may use the budget's last quarter, so that saves and votes pass longest.
+pub const LINK_LIGHT_BYTES: usize = 64 << 10;
+/// What a link may keep for later outside the budget, and the same again of answers.
+pub const LINK_FREE_BYTES: usize = 4 << 10;
 /// The forwarded frames that a phone may leave unconfirmed, 24 bytes each. With more, its link ends.
 pub const FRONT_FRAMES_MAX: usize = 1 << 16;
 /// The frames of one leg that are told apart until it confirms them. Further ones are confirmed with the last.

@@ -7,16 +7,18 @@
 mod former;
 mod framing;
 mod registration;
+mod weight;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::former::{Vouch, Vouched};
 pub(crate) use self::framing::Unfinished;
 pub(crate) use self::registration::{Registration, Serial};
+pub(crate) use self::weight::Scales;
 use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::journal::Holding;
-use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
+use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX, REGISTRATION_BYTES_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
 use crate::word::{Word, WordWanted};
@@ -414,18 +416,19 @@ impl Header {
 
     /// A frame's header and messages, unless it is of another version or malformed.
     pub fn split(frame: &[u8]) -> Option<(Self, Vec<Message>)> {
+        Self::weigh(frame).map(|(header, messages, _)| (header, messages))
+    }
+
+    /// The same, with what those messages take of memory.
+    pub fn weigh(frame: &[u8]) -> Option<(Self, Vec<Message>, usize)> {
         let (header, mut rest) = Self::read(frame)?;
-        let mut messages = Vec::new();
-        for _ in 0..FRAME_MESSAGES_MAX {
-            if rest.is_empty() {
-                break;
-            }
+        let (mut messages, mut scales) = (Vec::new(), Scales::default());
+        while !rest.is_empty() {
             let message;
-            (message, rest) = Message::read(rest)?;
-            message.as_ref().is_none_or(Message::is_well_formed).then_some(())?;
+            (message, rest) = scales.read(rest)?;
             messages.extend(message);
         }
-        rest.is_empty().then_some((header, messages))
+        Some((header, messages, scales.weight_bytes))
     }
 }
 
@@ -473,8 +476,10 @@ impl Message {
         matches!(self, Self::Run(_) | Self::Statement(_) | Self::Commit(..) | Self::Word(_))
     }
 
-    fn is_well_formed(&self) -> bool {
+    /// `length` is what it took of its frame.
+    fn is_well_formed(&self, length: usize) -> bool {
         match self {
+            Self::Register(_) => length <= REGISTRATION_BYTES_MAX,
             Self::Run(run) => run.is_well_formed() && run.is_whole(),
             Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
             Self::Had(had) => had.heads.len() <= HEADS_MAX,

@@ -42,6 +42,11 @@ impl Cut {
         Some(Self::trimmed(seqs))
     }
 
+    /// What it takes besides its own size.
+    pub fn memory_bytes(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() * size_of::<u64>() } else { 0 }
+    }
+
     fn trimmed(mut seqs: Seqs) -> Self {
         seqs.truncate(seqs.iter().rposition(|seq| *seq > 0).map_or(0, |last| last + 1));
         Self(seqs)

@@ -14,6 +14,9 @@ use crate::sync::{Aside, Session, UNREACHED_MS};
 use crate::wire::Message;
 use crate::{Counters, JournalId};
 
+/// With its share of a queue that has room to spare, and with the room of a short answer.
+const PART_BYTES: usize = 1 << 10;
+
 #[derive(Default)]
 pub(super) struct Held {
     parts: BTreeMap<JournalId, VecDeque<Part>>,
@@ -85,6 +88,15 @@ impl Held {
     pub fn shed(&mut self) {
         self.parts.shed();
         self.refused.shed();
+    }
+
+    /// What the parts take besides what they say, which the session counts.
+    pub fn bytes(&self) -> usize {
+        self.parts.values().flatten().map(|part| PART_BYTES + part.news.len()).sum()
+    }
+
+    pub fn refused_count(&self) -> usize {
+        self.refused.len()
     }
 
     pub fn has(&self, id: JournalId) -> bool {

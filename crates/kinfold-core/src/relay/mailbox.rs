@@ -115,6 +115,23 @@ impl Before {
     }
 }
 
+/// Whether it means nothing to a relay, though a phone may say it.
+fn is_ignored(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Vouch(_) | Message::Full { is_final: false } | Message::NeedsUpgrade(_)
+    )
+}
+
+/// Whether it is taken or refused together with its neighbours, in one piece of work.
+fn is_for_intake(message: &Message) -> bool {
+    use Message::{Ask, Filled, Full, Had, Outdated, Pass, Warning};
+    !matches!(
+        message,
+        Ask(_) | Outdated(_) | Had(_) | Filled(_) | Warning(_) | Pass(_) | Full { .. }
+    )
+}
+
 impl Caller<'_> {
     fn gaps(&self, id: JournalId, rows: &mut Rows) -> Result<Gaps> {
         Gaps::load(rows, self.relay, id, self.now)
@@ -138,6 +155,11 @@ impl Mailbox {
         !self.listeners.is_empty()
     }
 
+    pub fn is_readable_by(&self, inbox: &Arc<Inbox>) -> bool {
+        let listener = self.listeners.iter().find(|it| Arc::ptr_eq(&it.inbox, inbox));
+        listener.is_some_and(|it| it.reader.access > Access::None)
+    }
+
     /// Takes the messages of one frame.
     pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
         self.with(caller.relay, |mailbox, replica| {
@@ -149,9 +171,12 @@ impl Mailbox {
             {
                 mailbox.check_gaps((&replica.journal, &mut replica.rows), caller, ask.seen)?;
             }
-            let mut messages = messages.into_iter().peekable();
+            let mut messages = messages.into_iter().filter(|it| !is_ignored(it)).peekable();
             while let Some(message) = messages.next() {
                 match message {
+                    Message::Ask(_) if caller.session.is_swamped() => {
+                        caller.session.send_busy(mailbox.id, caller.counters)
+                    }
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Had(had) => mailbox.on_had(replica, caller, had)?,
@@ -162,8 +187,6 @@ impl Mailbox {
                         mailbox.on_filled(replica, caller, witness)?
                     }
                     Message::Warning(it) => caller.session.send(mailbox.id, &Message::Warned(it)),
-                    Message::Vouch(_) => {}
-                    Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
                     Message::Pass(pass) => {
                         if mailbox
                             .lacks_pass((&replica.journal, &mut replica.rows), caller.relay)?
@@ -178,7 +201,7 @@ impl Mailbox {
                         }
                     }
                     first => {
-                        let rest = std::iter::from_fn(|| messages.next_if(Message::is_goods));
+                        let rest = std::iter::from_fn(|| messages.next_if(is_for_intake));
                         mailbox.take(replica, caller, [first].into_iter().chain(rest))?;
                     }
                 }

@@ -7,6 +7,7 @@
 mod absence;
 mod alone;
 mod bans;
+mod budget;
 mod cache;
 mod commits;
 mod copies;
@@ -48,7 +49,7 @@ use self::alone::Alone;
 pub use self::bans::{BanOrder, TakenOrder};
 pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
 pub use self::forwarding::{
-    Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
+    Berth, Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
     TrunkOutput,
 };
 use self::inbox::Inbox;
@@ -73,7 +74,7 @@ pub use self::twins::{
     TwinLink,
 };
 pub use self::visit::{Blocking, Visit};
-use crate::limits::Limits;
+use crate::limits::{BUDGET_BYTES_MAX, Limits};
 use crate::sync::{Gate, Quota};
 use crate::{Counters, DialRank, JournalId, PeerKey, Result, Time};
 
@@ -94,6 +95,9 @@ pub struct Mailboxes {
     limits: Limits,
     depot: Alone,
     gate: Arc<Gate>,
+    budget: Arc<budget::Budget>,
+    /// For the frames on their way to phones, until a socket's own bound counts them.
+    outbound: Arc<budget::Budget>,
     line: Arc<line::Line>,
     cache: cache::Cache,
     objects: objects::Objects,
@@ -162,6 +166,10 @@ impl Mailboxes {
         Self {
             line: line::Line::new(gate.clone(), places, twins.is_some()),
             gate,
+            budget: budget::Budget::new(BUDGET_BYTES_MAX),
+            outbound: budget::Budget::new(
+                BUDGET_BYTES_MAX.max(limits.window_bytes.saturating_mul(2)),
+            ),
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
             depot,
@@ -254,6 +262,11 @@ impl Mailboxes {
     /// The backlog that has been sent and not confirmed.
     pub fn backlog_bytes(&self) -> usize {
         self.gate.bytes()
+    }
+
+    /// What its links have taken of [`BUDGET_BYTES_MAX`].
+    pub fn budget_bytes(&self) -> usize {
+        self.budget.bytes()
     }
 
     /// Forgets a mailbox. Members that still use it refill it.

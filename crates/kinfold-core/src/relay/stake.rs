@@ -6,7 +6,11 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
+use super::budget::{Budget, Share};
 use super::{Inbox, lock};
+
+/// What a stake takes, with its place among those of the next round.
+const STAKE_BYTES: usize = 256;
 
 /// Orders the opening of links and the arrivals of frames, within one relay.
 pub type Tick = u64;
@@ -34,6 +38,7 @@ struct Waiting {
     outcome: Option<Outcome>,
     posts: Vec<Post>,
     links: Vec<Arc<Inbox>>,
+    share: Option<Share>,
 }
 
 /// The links whose stakes have an outcome. Each is woken once, when this is dropped.
@@ -73,7 +78,15 @@ impl Stake {
 
     /// Wakes a link once there is an outcome.
     pub fn tell(&self, link: &Arc<Inbox>) {
-        self.change(|state| state.links.push(link.clone()));
+        self.change(|state| {
+            let is_told = state.links.last().is_some_and(|last| Arc::ptr_eq(last, link));
+            state.links.extend((!is_told).then(|| link.clone()));
+        });
+    }
+
+    /// Counts it until there is an outcome. Anybody's question can make one, and it outlasts the link.
+    pub fn count_in(&self, budget: &Arc<Budget>) {
+        self.change(|state| _ = state.share.get_or_insert_with(|| budget.share(STAKE_BYTES)));
     }
 
     pub fn post(&self, posts: Vec<Post>) {
@@ -90,6 +103,7 @@ impl Stake {
         change(&mut state);
         let Some(outcome) = state.outcome else { return Settled::default() };
         let posts = std::mem::take(&mut state.posts);
+        state.share = None;
         if outcome == Outcome::Kept {
             posts.into_iter().for_each(|post| post());
         }

@@ -1,5 +1,6 @@
 //! A relay's side of one link.
 
+mod holding;
 mod questions;
 mod serving;
 mod uploading;
@@ -24,9 +25,10 @@ use crate::{Counters, DialRank, JournalId, Lane, PeerKey, Result, Time};
 const HURRIED_JOURNALS_MAX: usize = 2;
 /// Work on more mailboxes than this would keep a thread from its other links for several milliseconds.
 const LENGTHY_JOURNALS_MAX: usize = 64;
-/// A link waits in line with no more than this of questions, each of which takes this much besides its bytes.
-const PUT_OFF_BYTES_MAX: usize = 256 << 10;
-const MESSAGE_BYTES: usize = 512;
+/// A link waits in line with no more than this weight of questions, which is that of about 400.
+const PUT_OFF_BYTES_MAX: usize = 640 << 10;
+/// What a frame weighs besides its messages, and so does each of its batches.
+const BATCH_BYTES: usize = 256;
 /// How long a link has to show that it is alive, once its phone has made another.
 const REDIALLED_STALL_MS: u64 = 5_000;
 
@@ -52,6 +54,7 @@ pub struct Visit {
     opened_at: Tick,
     came_at: Tick,
     held: Held,
+    holding: holding::Holding,
     /// The weight of the frames that have come since nothing was held.
     unconfirmed_bytes: usize,
     /// Questions that need a place, and the weight of the frames that have come since the first.
@@ -112,6 +115,7 @@ impl Visit {
             session: Session::new(peer, &relay.gate, &relay.limits, now_ms)
                 .with_greeting(&Message::TakesWarnings),
             relay: relay.clone(),
+            holding: holding::Holding::new(&relay.budget, &inbox),
             inbox,
             channels: BTreeMap::new(),
             batches: VecDeque::new(),
@@ -144,24 +148,30 @@ impl Visit {
         self.counters.frames_received += 1;
         self.counters.bytes_received += frame.len() as u64;
         let offset = self.session.arrived_bytes();
-        let Some(batches) = self.session.receive(frame, now.monotonic_ms).filter(|_| !self.is_over)
-        else {
-            self.counters.refused += u64::from(!self.is_over);
+        if self.is_over || !self.has_room_for(frame.len()) {
+            return;
+        }
+        let Some((batches, weight_bytes)) = self.session.weigh(frame, now.monotonic_ms) else {
+            self.counters.refused += 1;
             self.is_over = true;
             return;
         };
+        let weight_bytes = weight_bytes + (1 + batches.len()) * BATCH_BYTES;
+        if !self.has_room_for(weight_bytes) {
+            return;
+        }
+        self.holding.note_frame(offset, weight_bytes);
+        self.count_passing();
         self.put_off_bytes =
-            frame.len() + if self.put_off.is_empty() { 0 } else { self.put_off_bytes };
+            weight_bytes + if self.put_off.is_empty() { 0 } else { self.put_off_bytes };
         self.unconfirmed_bytes =
-            frame.len() + if self.keeps_frames() { self.unconfirmed_bytes } else { 0 };
+            weight_bytes + if self.keeps_frames() { self.unconfirmed_bytes } else { 0 };
         self.came_at = self.relay.tick();
         let only_asks =
             |(_, messages): &Batch| messages.iter().all(|it| matches!(it, Message::Ask(_)));
         let is_few = batches.iter().filter(|it| only_asks(it)).count() <= HURRIED_JOURNALS_MAX;
         let threshold = self.relay.line.door.threshold(now.monotonic_ms);
         for batch in batches {
-            self.put_off_bytes += batch.1.len() * MESSAGE_BYTES;
-            self.unconfirmed_bytes += MESSAGE_BYTES;
             let is_backlog = batch.0.is_some_and(|id| self.backlogs.contains(&id));
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
@@ -187,6 +197,8 @@ impl Visit {
             || (self.handle(now, blocking)?
                 && self.answer_put_off(now, blocking)?
                 && self.send_backlog(now, blocking)?);
+        self.count_lasting();
+        self.count_passing();
         match blocking {
             Blocking::Allowed | Blocking::Lengthy => self.relay.shrink(now).map(|()| is_done),
             Blocking::Avoided => Ok(is_done && !self.relay.cache.is_over()),
@@ -220,6 +232,8 @@ impl Visit {
         self.held.urge(&self.relay, link, is_awaited || !self.relay.is_alone());
         let mut frames = self.session.take_frames(now_ms, &mut self.counters);
         self.answered_ms = now_ms;
+        self.count_lasting();
+        self.count_passing();
         self.is_over |= self.stall_ms().is_some_and(|at_ms| at_ms <= now_ms)
             || (self.keeps_frames() && self.relay.is_disk_hung(now));
         let is_idle = self.session.is_idle()
@@ -233,6 +247,8 @@ impl Visit {
         if (is_evicted || goes_elsewhere) && !self.is_over {
             let busy = Message::Busy { retry_ms: BUSY_MS };
             self.turn_away(if goes_elsewhere { Message::Elsewhere } else { busy });
+        }
+        if self.is_over && self.session.has_unsent() {
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
         }
         if self.counters != Counters::default() {
@@ -245,6 +261,7 @@ impl Visit {
     pub fn takes_frames(&self) -> bool {
         !self.keeps_frames()
             || (self.unconfirmed_bytes < self.relay.limits.link_window_bytes
+                && !self.should_hold_back()
                 && !self.relay.is_leaving())
     }
 

@@ -18,6 +18,10 @@ pub(super) struct KeyShares {
 }
 
 impl KeyShares {
+    pub fn known_count(&self) -> usize {
+        self.known.len()
+    }
+
     /// `None` unless `phone` is a device. It holds `chain` commits, and lacks `slots` of the recent
     /// statements or else of the page before `shelves`.
     pub fn of(

@@ -3,6 +3,7 @@
 mod aside;
 mod bars;
 mod probe;
+mod repeats;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,12 +19,12 @@ use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::journal::Supply;
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
-    LINK_SMALL_BYTES_MIN, Limits, RUN_BYTES_FULL,
+    LINK_SMALL_BYTES_MIN, LINK_SWAMPED_BYTES, Limits, PARKED_HEADS_MAX, RUN_BYTES_FULL,
 };
 use crate::shed::Shed;
 use crate::statement::Statement;
 use crate::wire::{Awaits, Class, Header, Message, short_name};
-use crate::{Counters, JournalId, PeerKey};
+use crate::{Counters, Head, JournalId, PeerKey};
 
 /// A link is closed once its peer has owed an answer for this long and made no progress.
 const STALL_MS: u64 = 30_000;
@@ -154,7 +155,13 @@ impl Session {
 
     /// Reads a frame. `None` means that the peer has broken the protocol, so the link must end.
     pub fn receive(&mut self, frame: &[u8], now_ms: u64) -> Option<Vec<Batch>> {
-        let (header, messages) = Header::split(frame).filter(|_| frame.len() <= FRAME_BYTES_MAX)?;
+        self.weigh(frame, now_ms).map(|(batches, _)| batches)
+    }
+
+    /// The same, with what the batches take of memory.
+    pub fn weigh(&mut self, frame: &[u8], now_ms: u64) -> Option<(Vec<Batch>, usize)> {
+        (frame.len() <= FRAME_BYTES_MAX).then_some(())?;
+        let (header, messages, weight_bytes) = Header::weigh(frame)?;
         let Sending { confirmed, sent, .. } = self.sending;
         let newly = u64::from(header.received_bytes.wrapping_sub(confirmed as u32));
         // A peer that asks on and on without reading would let the answers pile up.
@@ -178,9 +185,10 @@ impl Session {
         let mut batches: Vec<Batch> = Vec::new();
         for message in messages {
             match message {
-                Message::For(id) => batches.push((Some(self.name(id)?), Vec::new())),
+                // Most batches are one question, and a vector would make room for four.
+                Message::For(id) => batches.push((Some(self.name(id)?), Vec::with_capacity(1))),
                 Message::ForKnown(name) => {
-                    batches.push((Some(*self.named.get(&name)?), Vec::new()))
+                    batches.push((Some(*self.named.get(&name)?), Vec::with_capacity(1)))
                 }
                 Message::Filler(filler) => self.on_filler(&filler, now_ms),
                 Message::Next(next) => self.bars.their_next = next,
@@ -191,6 +199,7 @@ impl Session {
                 },
             }
         }
+        repeats::drop_repeats(&mut batches);
         let Sifted { batches, replies } =
             self.mismatches.sift(batches, self.named.values().copied())?;
         self.line.retain(|waiting| !self.mismatches.has(waiting.id));
@@ -205,7 +214,7 @@ impl Session {
                 None => self.send_general(&reply),
             }
         }
-        Some(batches)
+        Some((batches, weight_bytes))
     }
 
     /// Notes that the next frame is still arriving, and has `bytes` so far. Confirming those tells its
@@ -275,7 +284,7 @@ impl Session {
 
     /// Sends a message that is about no one journal.
     pub fn send_general(&mut self, message: &Message) {
-        if self.sending.journal.is_some() {
+        if self.sending.journal.is_some() || self.sending.open.len() >= FRAME_BYTES_FULL {
             self.seal();
         }
         self.open_frame();
@@ -438,6 +447,30 @@ impl Session {
         self.small_bytes() > most as u64
     }
 
+    /// Whether it has left far more unconfirmed than answers that heed [`is_crowded`](Self::is_crowded) come to.
+    pub fn is_swamped(&self) -> bool {
+        self.small_bytes() > LINK_SWAMPED_BYTES as u64
+    }
+
+    /// The small things that have been written, and have yet to be taken. The gate counts the backlog.
+    pub fn unsent_bytes(&self) -> usize {
+        let sealed = self.sending.sealed.iter().map(Vec::len).sum::<usize>();
+        let unsent = (sealed + self.sending.open.len()).saturating_sub(self.sending.charged_bytes);
+        unsent + self.asides.small_bytes
+    }
+
+    /// What it keeps for as long as the peer likes, besides the names of journals.
+    pub fn lasting_bytes(&self) -> usize {
+        let transfers = self.line.iter().map(|it| it.transfer.memory_bytes()).sum::<usize>();
+        let receipt_bytes = size_of::<Statement>() + PARKED_HEADS_MAX * size_of::<Head>();
+        transfers + self.line.len() * size_of::<Waiting>() + self.parked.len() * receipt_bytes
+    }
+
+    /// How many journals it remembers.
+    pub fn named_count(&self) -> usize {
+        self.named.len().max(self.mismatches.len())
+    }
+
     /// The frames that may leave now.
     pub fn take_frames(&mut self, now_ms: u64, counters: &mut Counters) -> Vec<Vec<u8>> {
         let Sending { confirmed, urged, .. } = self.sending;
@@ -573,7 +606,8 @@ impl Session {
     /// The unconfirmed bytes that no credit covers.
     fn small_bytes(&self) -> u64 {
         let sent = self.sending.end() - self.sending.confirmed.max(self.sending.backlog);
-        sent + self.asides.small_bytes as u64
+        let open = self.asides.open.as_ref().filter(|it| !it.is_page);
+        sent + (self.asides.small_bytes + open.map_or(0, |it| it.bytes.len())) as u64
     }
 
     fn charge(&mut self) {

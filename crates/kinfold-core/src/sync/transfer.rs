@@ -155,6 +155,14 @@ impl Transfer {
         self.from_peer[run.log.lane as usize] = Some((run.log, run.last()));
     }
 
+    /// About what it takes besides its own size.
+    pub(super) fn memory_bytes(&self) -> usize {
+        let cuts = self.facts.iter().chain(&self.chunks).map(Cut::memory_bytes).sum::<usize>();
+        let answer = self.answer.as_ref().map(|it| 2 * it.lacks.capacity() + 8 * it.pages.len());
+        let known = self.key_shares.as_ref().map_or(0, KeyShares::known_count);
+        cuts + answer.unwrap_or(0) + (self.slots.capacity() + known) * size_of::<Slot>()
+    }
+
     pub fn is_answer(&self) -> bool {
         self.answer.is_some()
     }

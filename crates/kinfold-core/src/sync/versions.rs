@@ -29,6 +29,10 @@ impl Mismatches {
         self.older(Some(id)).is_some()
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// `named` are all journals of the link. Returns `None` if too many have failed to remember.
     pub fn sift(
         &mut self,

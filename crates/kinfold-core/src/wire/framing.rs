@@ -51,6 +51,20 @@ impl Message {
         Some((message, rest))
     }
 
+    /// How many bytes the first whole messages of `bytes` take, as far as they fit in `bytes_max`. That is at least one.
+    pub fn fitting_bytes(bytes: &[u8], bytes_max: usize) -> usize {
+        let mut rest = bytes;
+        while bytes.len() > bytes_max
+            && let Some((_, after)) = Self::skip(rest)
+        {
+            if bytes.len() - after.len() > bytes_max && rest.len() < bytes.len() {
+                return bytes.len() - rest.len();
+            }
+            rest = after;
+        }
+        bytes.len()
+    }
+
     /// The short name of the journal that the first message of `bytes` names, if it is a `For` or a `ForKnown`, and
     /// what follows that message. It decodes no other kind.
     pub fn skip(bytes: &[u8]) -> Option<(Option<[u8; 4]>, &[u8])> {

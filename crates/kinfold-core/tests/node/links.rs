@@ -345,7 +345,12 @@ fn a_frame_of_half_a_million_tiny_messages_ends_its_link() {
 #[test]
 fn a_peer_that_asks_on_and_on_without_reading_is_dropped() {
     let mut world = World::new(1);
-    let frame = frame_about(world.journal, &message(&BARE_ASK).repeat(8_000));
+    // Only a frame's last question about each journal is answered.
+    let mut frame = frame_about(world.journal, &message(&BARE_ASK));
+    for number in 0..2_000 {
+        let id = JournalId(kinfold_core::Hash::of("journal", &number).0);
+        frame.extend(&frame_about(id, &message(&BARE_ASK))[8..]);
+    }
     let relay = world.peers[PHONES].relay.as_mut().unwrap();
     relay.link_up(LIAR, PeerKey([9; 32]));
     let is_dropped = |_: &usize| {

@@ -8,8 +8,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kinfold_core::PeerKey;
 use kinfold_core::limits::{FRAME_BYTES_FULL, RUN_BYTES_FULL};
+use kinfold_core::{Berth, PeerKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -135,6 +135,11 @@ impl Drop for Bodies {
 }
 
 impl Body {
+    /// Its part of the room that connections share, if it has one. That can then outlast its bytes.
+    pub fn take_berth(&mut self) -> Option<Berth> {
+        self.shares[1].is_some().then(|| Arc::new(std::mem::take(&mut self.shares)) as Berth)
+    }
+
     /// Whether it holds a part of the room that connections share, and that has run out.
     pub fn keeps_others_waiting(&self) -> bool {
         self.shares[1..].iter().flatten().any(|share| share.semaphore().available_permits() == 0)

@@ -73,6 +73,8 @@ pub struct Bounds {
     /// What one connection has read and the node has not finished with. Two frames always fit.
     /// At it, the rest wait in the socket.
     pub ahead_bytes_max: usize,
+    /// The connections that may read 120 KiB ahead at a time. The others read only what TLS asks for.
+    pub reading_ahead_max: usize,
     /// Bytes that wait to be written to all connections. Past it, or past a quarter of it on one
     /// connection, the link that adds more is closed.
     pub outbound_bytes_max: usize,
@@ -85,6 +87,7 @@ impl Bounds {
         arriving_bytes_max: 2 << 20,
         inbound_bytes_max: 2 << 20,
         ahead_bytes_max: 128 << 10,
+        reading_ahead_max: 16,
         outbound_bytes_max: 32 << 20,
     };
 
@@ -94,6 +97,7 @@ impl Bounds {
         arriving_bytes_max: 64 << 20,
         inbound_bytes_max: 0,
         ahead_bytes_max: 8 << 20,
+        reading_ahead_max: 128,
         outbound_bytes_max: 192 << 20,
     };
 
@@ -103,6 +107,7 @@ impl Bounds {
         connections_max: 4 * LAYOUT_RELAYS_MAX,
         frame_bytes_max: TWIN_FRAME_BYTES_MAX,
         arriving_bytes_max: Semaphore::MAX_PERMITS,
+        reading_ahead_max: Semaphore::MAX_PERMITS,
         ..Self::RELAY
     };
 

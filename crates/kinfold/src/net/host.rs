@@ -61,6 +61,8 @@ pub struct Host {
     /// A slow sender needs these too.
     pub arriving_slowly: Arc<Semaphore>,
     pub slow_peers: SlowPeers,
+    /// A permit for each connection that reads ahead of TLS.
+    pub reading_ahead: Arc<Semaphore>,
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
     pub spares: Spares,
@@ -90,6 +92,7 @@ impl Host {
             arriving: Arc::new(Semaphore::new(bounds.arriving_bytes_max)),
             arriving_slowly: Arc::new(Semaphore::new(bounds.slow_bytes_max())),
             slow_peers: SlowPeers::default(),
+            reading_ahead: Arc::new(Semaphore::new(bounds.reading_ahead_max)),
             outbound_bytes: AtomicUsize::new(0),
             spares: Spares::default(),
             takes_dial: OnceLock::new(),

@@ -64,7 +64,7 @@ impl Reader {
         (peer, rank): (PeerKey, DialRank),
         mut socket: Box<Socket>,
     ) -> Self {
-        socket.get_mut().0.end_handshake(&host.meter);
+        socket.get_mut().0.end_handshake(&host.meter, &host.reading_ahead);
         match &mut *socket {
             Socket::Client(it) => it.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX)),
             Socket::Server(it) => it.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX)),

@@ -262,6 +262,27 @@ async fn a_node_that_is_behind_slows_its_peer_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn frames_that_wait_for_room_stay_in_their_sockets() {
+    const SENDERS: usize = 20;
+    let bounds = Bounds { arriving_bytes_max: 1, reading_ahead_max: 1, ..Bounds::PHONE };
+    let (ann, mut bob) = (Peer::new(1), Peer::with(2, Entry::PHONE, bounds));
+    let mut sockets = Vec::new();
+    for _ in 0..SENDERS {
+        let mut socket = ann.connect(&bob.contact()).await.unwrap();
+        bob.expect_up(ann.key()).await;
+        socket.write_all(&record(Kind::Frame, &[0; 60_000])).await.unwrap();
+        socket.flush().await.unwrap();
+        sockets.push(socket);
+    }
+    let read_bytes = || bob.network.host.meter.read().received_bytes as usize;
+    // Each header lies in a whole record of TLS.
+    while read_bytes() < SENDERS * bounds::SMALL_BYTES {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(read_bytes() < 60_000 + SENDERS * 2 * bounds::SMALL_BYTES, "{}", read_bytes());
+}
+
+#[tokio::test]
 async fn large_frames_take_turns_in_two_buffers() {
     let (mut ann, mut bob) = (Peer::new(1), Peer::new(2));
     let [(_, near), _] = ann.meet(&mut bob).await;

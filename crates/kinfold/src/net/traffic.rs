@@ -11,6 +11,7 @@ use rustix::net::{SendFlags, sendmsg};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 /// A plain `writev` to a peer that has hung up would end any app that does not ignore `SIGPIPE`.
@@ -91,6 +92,9 @@ pub struct Metered {
     /// What was read ahead, and how much of it was taken. It has room only while bytes keep coming.
     ahead: Vec<u8>,
     taken_bytes: usize,
+    /// Its leave to have that room, and where it gets one once the handshake has ended.
+    permit: Option<OwnedSemaphorePermit>,
+    permits: Option<Arc<Semaphore>>,
 }
 
 impl Metered {
@@ -98,11 +102,21 @@ impl Metered {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let (meter, heard) = (Arc::new(Meter::new()), Arc::new(Mutex::new(Instant::now())));
-        Ok(Self { stream, meter, heard, ahead: Vec::new(), taken_bytes: 0 })
+        Ok(Self {
+            stream,
+            meter,
+            heard,
+            ahead: Vec::new(),
+            taken_bytes: 0,
+            permit: None,
+            permits: None,
+        })
     }
 
-    /// Books the bytes so far as a handshake on `meter`, and counts there from now on.
-    pub fn end_handshake(&mut self, meter: &Arc<Meter>) {
+    /// Books the bytes so far as a handshake on `meter`, and counts there from now on. It then reads ahead whenever
+    /// it gets one of `permits`.
+    pub fn end_handshake(&mut self, meter: &Arc<Meter>, permits: &Arc<Semaphore>) {
+        self.permits = Some(permits.clone());
         let handshake = std::mem::replace(&mut self.meter, meter.clone()).read();
         meter.sent_bytes.fetch_add(handshake.sent_bytes, Relaxed);
         meter.received_bytes.fetch_add(handshake.received_bytes, Relaxed);
@@ -136,7 +150,7 @@ impl AsyncRead for Metered {
             let read = pin!(this.stream.read_buf(&mut this.ahead)).poll(context);
             this.count_received(this.ahead.len());
             if this.ahead.is_empty() {
-                this.ahead = Vec::new();
+                (this.ahead, this.permit) = (Vec::new(), None);
                 return read.map_ok(drop);
             }
         }
@@ -145,7 +159,8 @@ impl AsyncRead for Metered {
             ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
             this.count_received(buffer.filled().len() - before);
             if buffer.remaining() == 0 {
-                this.ahead.reserve_exact(READ_AHEAD_BYTES);
+                this.permit = this.permits.clone().and_then(|it| it.try_acquire_owned().ok());
+                this.ahead.reserve_exact(if this.permit.is_some() { READ_AHEAD_BYTES } else { 0 });
             }
         } else {
             let rest = &this.ahead[this.taken_bytes..];

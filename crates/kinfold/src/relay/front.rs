@@ -36,7 +36,10 @@ pub async fn converse(
             (received, reader) = &mut next, if front.takes_frames() => {
                 next.set(read(reader));
                 match received? {
-                    Received::Frame(frame) => front.receive(&frame, clock.now()),
+                    Received::Frame(mut frame) => {
+                        let berth = frame.take_berth();
+                        front.receive_in(&frame, berth, clock.now());
+                    }
                     Received::Arriving(bytes) => front.note_arriving(bytes, clock.now()),
                     Received::List(_) => {}
                 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Blocking, CELL_WAIT_MS, Dialler, Pipe, Visit};
+use kinfold_core::{Berth, Blocking, CELL_WAIT_MS, Dialler, Pipe, Visit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -91,17 +91,22 @@ pub async fn attend_leg(
 }
 
 impl Inlet {
-    async fn next(&mut self) -> io::Result<Received> {
+    async fn next(&mut self) -> io::Result<(Received, Option<Berth>)> {
         let (pipe, bell) = match self {
-            Self::Socket(reader) => return reader.next().await,
+            Self::Socket(reader) => {
+                let mut received = reader.next().await?;
+                let berth =
+                    if let Received::Frame(it) = &mut received { it.take_berth() } else { None };
+                return Ok((received, berth));
+            }
             Self::Leg(pipe, bell) => (pipe, bell),
         };
         // A front that always has the next frame must not keep the thread.
         tokio::task::consume_budget().await;
         loop {
-            match pipe.take() {
-                Some(frame) if frame.is_empty() => return Ok(Received::Arriving(0)),
-                Some(frame) => return Ok(Received::Frame(frame.into())),
+            match pipe.take_with_berth() {
+                Some((frame, _)) if frame.is_empty() => return Ok((Received::Arriving(0), None)),
+                Some((frame, berth)) => return Ok((Received::Frame(frame.into()), berth)),
                 None if pipe.has_ended() => return Err(io::ErrorKind::UnexpectedEof.into()),
                 None => bell.rung().await,
             }
@@ -113,10 +118,9 @@ impl Outlet {
     /// Says whether the link goes on.
     fn send(&self, frame: Vec<u8>) -> bool {
         match self {
-            Self::Socket(connection) => return connection.send(frame),
-            Self::Leg(pipe) => pipe.send(frame),
+            Self::Socket(connection) => connection.send(frame),
+            Self::Leg(pipe) => pipe.try_send(frame),
         }
-        true
     }
 }
 
@@ -158,8 +162,9 @@ async fn converse(
                     tokio::spawn(guest.finish(bell));
                     return received.map(drop);
                 }
-                match received? {
-                    Received::Frame(frame) => Some(frame),
+                let (received, berth) = received?;
+                match received {
+                    Received::Frame(frame) => Some((frame, berth)),
                     Received::Arriving(bytes) => {
                         guest.visit.note_arriving(bytes, service.clock.now());
                         None
@@ -173,9 +178,11 @@ async fn converse(
                 None
             }
         };
-        if let Some(frame) = &frame {
+        // The decoded copy takes the place of the frame's bytes.
+        let (frame, _berth) = frame.unzip();
+        if let Some(frame) = frame {
             let waited = came.get_or_insert_with(Instant::now).elapsed();
-            guest.visit.receive(frame, service.clock.now());
+            guest.visit.receive(&frame, service.clock.now());
             if guest.visit.gather_chunks() && waited < GATHER {
                 continue;
             }

@@ -73,7 +73,7 @@ impl Couriers {
                 !it.pipe.has_ended() || (it.trunk.as_ptr() == Arc::as_ptr(&trunk) && !is_due)
             };
             if !self.going.get(&post.key).is_some_and(stays) {
-                let ((pipe, far), unsent) = (Pipe::pair(), Vec::new());
+                let ((pipe, far), unsent) = (Pipe::pair(&forwarder.relay), Vec::new());
                 trunk.open(Errand::Courier(forwarder.own.key), far);
                 let trunk = Arc::downgrade(&trunk);
                 self.going.insert(post.key, Going { pipe, trunk, opened_ms: now_ms, unsent });
@@ -117,7 +117,7 @@ impl Going {
     fn flush(&mut self) {
         let frame = std::mem::take(&mut self.unsent);
         if self.pipe.untaken() > PUSH_LETTER_BYTES_MAX {
-            self.pipe = Pipe::pair().0;
+            self.pipe = self.pipe.ended();
         } else if !frame.is_empty() && !self.pipe.has_ended() {
             self.pipe.send(frame);
         }

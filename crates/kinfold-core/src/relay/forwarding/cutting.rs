@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::layout::Layout;
 use crate::limits::FRAME_MESSAGES_MAX;
 use crate::relay::Cell;
-use crate::wire::Message;
+use crate::wire::{Message, Scales};
 
 /// The messages of one frame.
 #[derive(Default)]
@@ -24,16 +24,13 @@ pub(super) struct Part<'a> {
 
 /// Decodes the messages about no journal at the start of `messages`, and returns them with the rest.
 pub(super) fn split_general(mut messages: &[u8]) -> Option<(Vec<Message>, &[u8])> {
-    let mut general = Vec::new();
-    for _ in 0..=FRAME_MESSAGES_MAX {
-        if messages.is_empty() || Message::skip(messages)?.0.is_some() {
-            return Some((general, messages));
-        }
+    let (mut general, mut scales) = (Vec::new(), Scales::default());
+    while !messages.is_empty() && Message::skip(messages)?.0.is_none() {
         let message;
-        (message, messages) = Message::read(messages)?;
+        (message, messages) = scales.read(messages)?;
         general.extend(message);
     }
-    None
+    Some((general, messages))
 }
 
 /// `None` if the messages are malformed.

@@ -16,6 +16,8 @@ pub(in crate::relay) struct Exchange {
     pub forwarder: Arc<Forwarder>,
     fronts: BTreeMap<LinkId, Front>,
     legs: BTreeMap<LinkId, Pipe>,
+    /// Those that had no room for a frame, until their visits have been told.
+    refused: Vec<LinkId>,
     last_leg: u64,
     trunks: BTreeMap<PeerKey, Trunk>,
     calls: Vec<Call>,
@@ -42,8 +44,8 @@ pub(in crate::relay) enum LegEvent {
 
 impl Exchange {
     pub fn new(forwarder: Arc<Forwarder>) -> Self {
-        let (fronts, legs, trunks, calls, ready, timers) = Default::default();
-        Self { forwarder, fronts, legs, last_leg: u64::MAX, trunks, calls, ready, timers }
+        let (fronts, legs, refused, trunks, calls, ready, timers) = Default::default();
+        Self { forwarder, fronts, legs, refused, last_leg: u64::MAX, trunks, calls, ready, timers }
     }
 
     pub fn link_up(&mut self, link: LinkId, dialler: Dialler, now: Time) {
@@ -98,7 +100,7 @@ impl Exchange {
         outputs: &mut Vec<Output>,
         now: Time,
     ) -> Result<Vec<(LinkId, LegEvent)>> {
-        let mut events = Vec::new();
+        let mut events = Vec::from_iter(self.refused.drain(..).map(|leg| (leg, LegEvent::Down)));
         for call in std::mem::take(&mut self.calls) {
             match call {
                 Call::Search(search) => search.run(&self.forwarder, now)?,
@@ -137,7 +139,12 @@ impl Exchange {
     /// Takes what a visit has for its leg, and gives back any other output.
     pub fn take_from_visit(&mut self, output: Output) -> Option<Output> {
         match output {
-            Output::Send(leg, frame) => self.legs.get(&leg)?.send(frame),
+            Output::Send(leg, frame) => {
+                if !self.legs.get(&leg)?.try_send(frame) {
+                    self.legs.remove(&leg);
+                    self.refused.push(leg);
+                }
+            }
             Output::Close(leg) => drop(self.legs.remove(&leg)),
             other => return Some(other),
         }
@@ -146,7 +153,7 @@ impl Exchange {
 
     /// Whether [`step`](Self::step) has anything to do at once.
     pub fn is_due(&self) -> bool {
-        !self.calls.is_empty() || !lock(&self.ready).is_empty()
+        !self.calls.is_empty() || !self.refused.is_empty() || !lock(&self.ready).is_empty()
     }
 
     pub fn next_timer(&self) -> Option<u64> {

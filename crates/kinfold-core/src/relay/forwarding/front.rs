@@ -5,15 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 
 use super::cutting::{self, Cut, Part};
 use super::search::Gathering;
 use super::tally::{Down, Unconfirmed, Up};
-use super::{Call, Dialler, Forwarder, LOST_AFTER_MS, Pipe, Unserved};
+use super::{Berth, Call, Dialler, Forwarder, LOST_AFTER_MS, Pipe, Unserved};
 use crate::layout::Layout;
-use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, FRONTS_BYTES_MAX, LINK_SMALL_BYTES_MIN};
+use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, LINK_SMALL_BYTES_MIN};
+use crate::relay::budget::{Claim, Lease};
 use crate::relay::{Cell, Inbox, lock};
 use crate::sync::{BUSY_MS, CREDIT_BYTES_MIN, CROWD_MS};
 use crate::wire::{Awaits, Header, Message, Urgency};
@@ -36,6 +36,8 @@ pub struct Front {
     /// Its place among the relay's fronts, unless it was turned away.
     number: Option<u64>,
     inbox: Arc<Inbox>,
+    /// For its notes of unconfirmed frames.
+    lease: Lease,
     /// Boxed, since the tree has room for eleven, and many phones have one.
     legs: BTreeMap<Cell, Box<Leg>>,
     /// The lost cells whose journals it answers `busy` itself, and since when.
@@ -57,7 +59,6 @@ pub struct Front {
 struct Leg {
     pipe: Pipe,
     holder: PeerKey,
-    queued_bytes: Arc<AtomicUsize>,
     up: Up,
     down: Down,
     /// What its visit has last said in `Next`.
@@ -104,6 +105,7 @@ impl Front {
             dialler,
             waker,
             number,
+            lease: Lease::new(&forwarder.relay.budget, &inbox),
             inbox,
             legs: BTreeMap::new(),
             refused: BTreeMap::new(),
@@ -133,12 +135,19 @@ impl Front {
 
     /// Takes one frame. A malformed one ends the link.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
+        self.receive_in(frame, None, now);
+    }
+
+    /// The same for a frame that has a place in a bound for which further ones wait. Its part for this relay's own cell
+    /// keeps that, so a crowd waits in its sockets, as at a lone relay, and need not hear `busy`.
+    pub fn receive_in(&mut self, frame: &[u8], berth: Option<Berth>, now: Time) {
         self.check_layout();
-        let bytes_max = FRONTS_BYTES_MAX / if frame.len() > LINK_SMALL_BYTES_MIN { 2 } else { 1 };
-        if self.forwarder.queued_bytes.load(Relaxed) >= bytes_max {
+        let claim =
+            if frame.len() > LINK_SMALL_BYTES_MIN { Claim::Forwarded } else { Claim::Small };
+        if !self.forwarder.relay.budget.admits(frame.len(), claim) {
             self.end_with(&Message::Busy { retry_ms: BUSY_MS });
         }
-        if !self.is_over && self.forward(frame, now).is_none() {
+        if !self.is_over && self.forward(frame, berth, now).is_none() {
             lock(&self.forwarder.relay.counters).refused += 1;
             self.is_over = true;
         }
@@ -179,6 +188,8 @@ impl Front {
             self.say(&[]);
         }
         let is_idle = awaited <= handled && !self.legs.values().any(|leg| leg.down.is_awaited());
+        let parts_bytes = self.legs.values().map(|leg| leg.up.memory_bytes()).sum::<usize>();
+        self.lease.resize(self.downloads.memory_bytes() + parts_bytes);
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
         let is_leaving = self.forwarder.relay.is_leaving();
         if (is_leaving && arrived <= handled)
@@ -188,7 +199,7 @@ impl Front {
         } else if is_evicted {
             self.end_with(&Message::Busy { retry_ms: BUSY_MS });
         } else if is_leaving {
-            self.send_parts(BTreeMap::new(), (Awaits::Now, arrived), now);
+            self.send_parts((BTreeMap::new(), None), (Awaits::Now, arrived), now);
         }
         std::mem::take(&mut self.frames)
     }
@@ -226,7 +237,7 @@ impl Front {
     }
 
     /// `None` means that the phone has broken the protocol.
-    fn forward(&mut self, frame: &[u8], now: Time) -> Option<()> {
+    fn forward(&mut self, frame: &[u8], berth: Option<Berth>, now: Time) -> Option<()> {
         let (header, messages) = Header::read(frame).filter(|_| frame.len() <= FRAME_BYTES_MAX)?;
         let Cut { general, cells } = cutting::cut(messages, &self.layout)?;
         let has_moved = self.downloads.note_confirmed(header, |cell, offset| {
@@ -245,7 +256,7 @@ impl Front {
         if self.is_over {
             return Some(());
         }
-        self.send_parts(parts, (header.awaits, start), now);
+        self.send_parts((parts, berth), (header.awaits, start), now);
         if has_moved || frame.len() > LINK_SMALL_BYTES_MIN {
             self.legs.values_mut().for_each(|leg| leg.note_alive(now));
         }
@@ -276,7 +287,7 @@ impl Front {
         start: u64,
         now: Time,
     ) -> BTreeMap<Cell, Vec<u8>> {
-        let (mut for_all, mut for_home) = (Vec::new(), Vec::new());
+        let (mut for_all, mut for_home, mut has_bar) = (Vec::new(), Vec::new(), false);
         for message in general {
             match message {
                 // The search that is under way leads on to all further pages.
@@ -286,11 +297,9 @@ impl Front {
                         ((self.dialler.peer, from, start), (&self.waker, &mut self.calls));
                     self.search = Some(Gathering::begin(&self.forwarder, question, out, now));
                 }
-                Message::Bar(bar) => {
-                    self.standing.bar = bar;
-                    message.write(&mut for_all);
-                }
-                Message::NeedsUpgrade(_) => {
+                // Each leg gets a copy of these, so a frame has one of each kind.
+                Message::Bar(bar) => (self.standing.bar, has_bar) = (bar, true),
+                Message::NeedsUpgrade(_) if for_all.is_empty() => {
                     message.write(&mut for_all);
                     message.write(&mut for_home);
                     self.standing.mismatch.get_or_insert(message);
@@ -299,6 +308,9 @@ impl Front {
                 // Nothing else about no journal means anything to a relay.
                 _ => {}
             }
+        }
+        if has_bar {
+            Message::Bar(self.standing.bar).write(&mut for_all);
         }
         let all = self.legs.keys().filter(|_| !for_all.is_empty());
         let mut parts =
@@ -328,14 +340,12 @@ impl Front {
         match self.forwarder.open_leg((cell, self.dialler), out, now) {
             Ok((pipe, holder)) => {
                 let (up, down, next) = Default::default();
-                let queued_bytes = self.forwarder.queued_bytes.clone();
-                let mut leg =
-                    Leg { pipe, holder, queued_bytes, up, down, next, sent_ms: now.monotonic_ms };
+                let mut leg = Leg { pipe, holder, up, down, next, sent_ms: now.monotonic_ms };
                 let Standing { bar, mismatch } = &self.standing;
                 let (bar, mut frame) = (bar.map(|it| Message::Bar(Some(it))), new_frame());
                 bar.iter().chain(mismatch).for_each(|message| message.write(&mut frame));
                 if frame.len() > Header::BYTES {
-                    leg.send(frame, (Awaits::No, self.credit_kib), None, now);
+                    leg.send((frame, None), (Awaits::No, self.credit_kib), None, now);
                 }
                 self.legs.insert(cell, Box::new(leg));
             }
@@ -349,7 +359,7 @@ impl Front {
     /// hear of its header. The legs that may be sending a backlog share the phone's credit equally.
     fn send_parts(
         &mut self,
-        mut parts: BTreeMap<Cell, Vec<u8>>,
+        (mut parts, mut berth): (BTreeMap<Cell, Vec<u8>>, Option<Berth>),
         (awaits, start): (Awaits, u64),
         now: Time,
     ) {
@@ -364,7 +374,8 @@ impl Front {
             let awaits = if has_messages || leg.up.needs(awaits) { awaits } else { Awaits::No };
             if part.is_some() || awaits > Awaits::No || leg.down.has_news() {
                 let frame = part.unwrap_or_else(new_frame);
-                leg.send(frame, (awaits, share_kib), has_messages.then_some(start), now);
+                let berth = berth.take_if(|_| leg.holder == self.forwarder.own.key);
+                leg.send((frame, berth), (awaits, share_kib), has_messages.then_some(start), now);
             }
         }
     }
@@ -484,7 +495,7 @@ impl Drop for Front {
 impl Leg {
     fn send(
         &mut self,
-        mut frame: Vec<u8>,
+        (mut frame, berth): (Vec<u8>, Option<Berth>),
         (awaits, credit_kib): (Awaits, u16),
         part_of: Option<u64>,
         now: Time,
@@ -493,7 +504,7 @@ impl Leg {
         frame[..Header::BYTES].copy_from_slice(&header.encode());
         self.up.note_sent(frame.len(), awaits, part_of);
         self.sent_ms = now.monotonic_ms;
-        self.pipe.send_counted(frame, Some(&self.queued_bytes));
+        self.pipe.send_in(frame, berth);
     }
 
     /// A visit gives up on a phone that owes it a confirmation, though that may only be behind other legs' frames.

@@ -30,7 +30,6 @@ mod trunk;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::task::Waker;
 
@@ -41,7 +40,7 @@ pub(super) use self::couriers::Couriers;
 pub use self::exchange::TrunkOutput;
 pub(super) use self::exchange::{Exchange, LegEvent};
 pub use self::front::Front;
-pub use self::pipe::Pipe;
+pub use self::pipe::{Berth, Pipe};
 pub use self::search::Search;
 pub use self::trunk::{Trunk, TrunkEnd};
 use super::{Cell, Mailboxes, Visits, lock};
@@ -58,8 +57,6 @@ pub struct Forwarder {
     own: Post,
     links_max: usize,
     fronts: Mutex<Visits>,
-    /// The weight of the frames that its fronts have given their legs, and that still wait here.
-    queued_bytes: Arc<AtomicUsize>,
     /// By the own key of the relay at their far end.
     trunks: Mutex<BTreeMap<PeerKey, Arc<trunk::Shared>>>,
     /// The cells that had no relay for the last leg, each with when that was first so and last.
@@ -141,20 +138,9 @@ impl Forwarder {
         own: Post,
         links_max: usize,
     ) -> Arc<Self> {
-        let (fronts, queued_bytes, trunks, unserved, counts, admitted) = Default::default();
+        let (fronts, trunks, unserved, counts, admitted) = Default::default();
         let (relay, layout) = (relay.clone(), RwLock::new(layout));
-        Arc::new(Self {
-            relay,
-            layout,
-            own,
-            links_max,
-            fronts,
-            queued_bytes,
-            trunks,
-            unserved,
-            counts,
-            admitted,
-        })
+        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted })
     }
 
     /// The one under which it works.
@@ -275,7 +261,7 @@ impl Forwarder {
         errand: Errand,
         (waker, calls): (Option<Waker>, &mut Vec<Call>),
     ) -> Pipe {
-        let (near, far) = Pipe::pair();
+        let (near, far) = Pipe::pair(&self.relay);
         near.wake_by(waker);
         if holder.key == self.own.key {
             calls.push(errand.call(far));

@@ -1,12 +1,12 @@
 //! A leg within one process: two ends, each of which takes the frames that the other sends.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
-use crate::limits::LEG_WINDOW_BYTES;
-use crate::relay::lock;
+use crate::limits::{FRAME_BYTES_MAX, LEG_WINDOW_BYTES, LINK_SMALL_BYTES_MIN};
+use crate::relay::budget::{Budget, Claim, Share};
+use crate::relay::{Mailboxes, lock};
 use crate::shed::Shed;
 
 /// What a frame weighs besides its bytes.
@@ -14,25 +14,27 @@ const FRAME_WEIGHT: u64 = 256;
 /// A sender hears of it each time that this much more has been taken.
 pub(super) const TAKEN_STEP_BYTES: u64 = LEG_WINDOW_BYTES / 4;
 
+/// Whatever keeps a frame's place in a bound of the caller's, until it is dropped.
+pub type Berth = Arc<dyn Send + Sync>;
+
 /// One end of a leg. Dropping it ends the leg, after the frames that it has sent.
 pub struct Pipe {
     ways: Arc<Mutex<[Way; 2]>>,
     /// The way that it sends on. It takes from the other.
     out: usize,
+    /// What counts the frames that it sends, for as long as they wait in this process.
+    budget: Arc<Budget>,
 }
 
 #[derive(Default)]
 struct Way {
-    frames: VecDeque<(Vec<u8>, Option<Counted>)>,
+    frames: VecDeque<(Vec<u8>, Option<Berth>, Share)>,
     /// The weight of all that has been sent, and of what has reached the leg's other end and been taken there.
     sent: u64,
     taken: u64,
     /// That of the end which sends on this way, unless that has been dropped.
     sender: Sender,
 }
-
-/// A frame's share of a total, for as long as it waits in this process.
-struct Counted(Arc<AtomicUsize>, usize);
 
 enum Sender {
     Open(Option<Waker>),
@@ -46,9 +48,18 @@ impl Default for Sender {
 }
 
 impl Pipe {
-    pub(super) fn pair() -> (Self, Self) {
+    /// The end towards the phone, and the end towards the mailboxes.
+    pub(super) fn pair(relay: &Mailboxes) -> (Self, Self) {
         let ways = Arc::<Mutex<_>>::default();
-        (Self { ways: ways.clone(), out: 0 }, Self { ways, out: 1 })
+        let near = Self { ways: ways.clone(), out: 0, budget: relay.budget.clone() };
+        (near, Self { ways, out: 1, budget: relay.outbound.clone() })
+    }
+
+    /// The end of a leg that has ended already.
+    pub(super) fn ended(&self) -> Self {
+        let mut ways = <[Way; 2]>::default();
+        ways[1].sender = Sender::Dropped;
+        Self { ways: Arc::new(Mutex::new(ways)), out: 0, budget: self.budget.clone() }
     }
 
     /// `waker` is woken when a frame comes, when there is room again, and when the other end is dropped.
@@ -56,28 +67,40 @@ impl Pipe {
         lock(&self.ways)[self.out].sender = Sender::Open(waker);
     }
 
-    /// Sends a frame. Whether there is room for it is for the sender to mind.
-    pub fn send(&self, frame: Vec<u8>) {
-        self.send_counted(frame, None);
+    /// Sends a frame, unless it is too long or the relay has no room for it. The leg must then end.
+    #[must_use]
+    pub fn try_send(&self, frame: Vec<u8>) -> bool {
+        let claim = if frame.len() <= LINK_SMALL_BYTES_MIN { Claim::Small } else { Claim::Large };
+        let fits = frame.len() <= FRAME_BYTES_MAX && self.budget.admits(frame.len(), claim);
+        fits.then(|| self.send(frame)).is_some()
     }
 
-    /// The same, and its weight counts in `total` until it is taken, passed on or dropped.
-    pub(super) fn send_counted(&self, frame: Vec<u8>, total: Option<&Arc<AtomicUsize>>) {
-        let counted = total.map(|total| Counted(total.clone(), weight(&frame) as usize));
-        counted.iter().for_each(|Counted(total, bytes)| _ = total.fetch_add(*bytes, Relaxed));
+    /// Sends a frame. Whether there is room for it is for the sender to mind.
+    pub(super) fn send(&self, frame: Vec<u8>) {
+        self.send_in(frame, None);
+    }
+
+    /// The same for one that keeps its `berth`.
+    pub(super) fn send_in(&self, frame: Vec<u8>, berth: Option<Berth>) {
+        let share = self.budget.share(weight(&frame) as usize);
         self.change(|out, _| {
             out.sent += weight(&frame);
-            out.frames.push_back((frame, counted));
+            out.frames.push_back((frame, berth, share));
             ((), true)
         });
     }
 
     /// The next frame.
     pub fn take(&self) -> Option<Vec<u8>> {
+        self.take_with_berth().map(|(frame, _)| frame)
+    }
+
+    /// The same with its berth, if it has one. Keep that until the frame has been worked on.
+    pub fn take_with_berth(&self) -> Option<(Vec<u8>, Option<Berth>)> {
         self.change(|_, back| {
-            let (frame, before) = (back.frames.pop_front().map(|it| it.0), back.taken);
+            let (frame, before) = (back.frames.pop_front().map(|it| (it.0, it.1)), back.taken);
             back.frames.shed();
-            back.taken += frame.as_deref().map_or(0, weight);
+            back.taken += frame.as_ref().map_or(0, |it| weight(&it.0));
             (frame, back.taken / TAKEN_STEP_BYTES > before / TAKEN_STEP_BYTES)
         })
     }
@@ -143,12 +166,6 @@ impl Drop for Pipe {
             (out.sender, back.frames) = (Sender::Dropped, VecDeque::new());
             ((), true)
         });
-    }
-}
-
-impl Drop for Counted {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 

@@ -69,6 +69,10 @@ impl Up {
         self.parts.front().map(|(start, _)| *start)
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.parts.capacity() * size_of::<(u64, u64)>()
+    }
+
     /// Whether the visit has to hear that the phone `awaits` a confirmation of all its frames.
     pub fn needs(&self, awaits: Awaits) -> bool {
         !self.parts.is_empty() && self.awaited < awaits
@@ -132,6 +136,10 @@ impl<Leg: Copy> Unconfirmed<Leg> {
             confirm(leg, leg_end.saturating_sub(end - confirmed));
         }
         Some(std::mem::replace(&mut self.confirmed, confirmed) < confirmed)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.stretches.capacity() * size_of::<(u64, Leg, u64)>()
     }
 
     pub fn len(&self) -> usize {

@@ -392,10 +392,10 @@ fn all_fronts_together_hold_a_bounded_amount_and_small_frames_pass_longest() {
         !rig.front.is_over()
     };
     let (large, small) = (upload(1_000_000), upload(30_000));
-    let half = crate::limits::FRONTS_BYTES_MAX / 2;
-    for frame in [&large, &small] {
-        let count = (0..2 * half / frame.len()).take_while(|_| is_taken(&mut rig, frame)).count();
-        assert!((count * frame.len()).abs_diff(half) < half / 50, "{count}");
+    for (frame, eighths) in [(&large, 5), (&small, 3)] {
+        let bytes = crate::limits::BUDGET_BYTES_MAX / 8 * eighths;
+        let count = (0..2 * bytes / frame.len()).take_while(|_| is_taken(&mut rig, frame)).count();
+        assert!((count * frame.len()).abs_diff(bytes) < bytes / 50, "{count}");
     }
     rig.pump();
     assert!(is_taken(&mut rig, &large));

@@ -65,6 +65,8 @@ struct State {
     next_leg: u64,
     /// The legs whose next frame is large, in turn.
     turns: VecDeque<u64>,
+    /// The legs that this side had no room for, until the far side has been told.
+    refused: Vec<u64>,
     /// What each side has last said in [`TrunkMessage::Serves`].
     far_serves: Readiness,
     told_serves: Option<Readiness>,
@@ -177,6 +179,11 @@ impl Trunk {
         }
         let before = out.len();
         while out.len() < FRAME_BYTES_FULL
+            && let Some(number) = state.refused.pop()
+        {
+            encode_into(&mut out, &TrunkMessage::Close(number));
+        }
+        while out.len() < FRAME_BYTES_FULL
             && let Some(number) = { lock(&self.shared.stirred.legs).pop_first() }
         {
             if !state.write_small(number, &mut out) {
@@ -240,13 +247,17 @@ impl Trunk {
                 let is_theirs =
                     number % 2 != state.next_leg % 2 && !state.legs.contains_key(&number);
                 (is_theirs && self.forwarder.own.cell.is_some()).then_some(())?;
-                let (near, far) = Pipe::pair();
+                let (near, far) = Pipe::pair(&self.forwarder.relay);
                 self.shared.add(state, number, near, None);
                 calls.push(errand.call(far));
             }
             // This side may have closed the leg meanwhile.
             TrunkMessage::Frame(number, frame) => {
-                state.legs.get(&number).inspect(|leg| leg.pipe.send(frame.to_vec()));
+                if state.legs.get(&number).is_some_and(|leg| !leg.pipe.try_send(frame.to_vec())) {
+                    state.legs.remove(&number);
+                    state.refused.push(number);
+                    self.shared.wake();
+                }
             }
             TrunkMessage::Taken(number, taken) => {
                 state.legs.get(&number).inspect(|leg| leg.pipe.note_taken(taken));

@@ -17,6 +17,9 @@ use crate::{DiskError, Error, Result, Store, Time};
 /// A mailbox is saved at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
 
+/// What news for one link takes while it waits for its commit.
+const WORD_BYTES: usize = 192;
+
 /// What one piece of work on a mailbox has done, besides changing rows.
 #[derive(Default)]
 pub(super) struct Effects {
@@ -48,10 +51,14 @@ impl Effects {
         self.words.push(Box::new(move |digest| post(&inbox, digest)));
     }
 
-    fn seal_words(&mut self, journal: &Journal) {
+    fn seal_words(&mut self, journal: &Journal, relay: &Mailboxes) {
         if !self.words.is_empty() {
             let (words, digest) = (std::mem::take(&mut self.words), journal.digest());
-            self.posts.push(Box::new(move || words.into_iter().for_each(|word| word(digest))));
+            let share = relay.budget.share(words.len() * WORD_BYTES);
+            self.posts.push(Box::new(move || {
+                words.into_iter().for_each(|word| word(digest));
+                drop(share);
+            }));
         }
     }
 }
@@ -208,7 +215,7 @@ impl Mailbox {
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
-        self.effects.seal_words(journal);
+        self.effects.seal_words(journal, relay);
         // The summary may have notes, which go with any other change.
         journal.dirty |= rows.dirty == Dirty::Yes;
         // Starting again stores no goods, and work that commits in steps leaves no dirt. The digest shows both.

@@ -31,9 +31,10 @@ use self::plan::Plan;
 pub use self::question::MailboxRank;
 use self::record::{Change, Sent};
 use self::unplanned::Marked;
+use super::budget::{Budget, Claim, Share};
 use super::{Inbox, Mailboxes, lock};
 use crate::Turns;
-use crate::limits::PUSH_NOTES_MAX;
+use crate::limits::{PUSH_NOTES_MAX, REGISTRATION_BYTES_MAX};
 use crate::sync::Session;
 use crate::wire::{Message, Registration, Serial};
 use crate::{Hash, JournalId, PeerKey, PushRefusal, PushToken, Result, Time};
@@ -149,7 +150,11 @@ enum Event {
     /// Frames have come on a link.
     Heard(Arc<Heard>),
     /// The phone has sent this, on a link that waits for the answer.
-    Register(Box<Registration>, Weak<Inbox>),
+    Register(
+        Box<Registration>,
+        Weak<Inbox>,
+        #[expect(dead_code, reason = "it counts until dropped")] Option<Share>,
+    ),
     Change(Change),
     /// A mailbox in another cell has known the phone as a member.
     Member,
@@ -300,13 +305,20 @@ impl Presence {
         }
     }
 
-    /// Takes the token of `phone`, which must be the key that the link has proved.
-    pub fn register(&self, phone: PeerKey, new: Box<Registration>, inbox: &Arc<Inbox>, at_ms: u64) {
-        self.waking.note([Note {
-            phone,
-            at_ms,
-            event: Event::Register(new, Arc::downgrade(inbox)),
-        }]);
+    /// Takes the token of `phone`, which must be the key that the link has proved. The note outlasts the link, so it has
+    /// a share of its own. With no room for that, the phone gets no answer, and says it again in its next wake.
+    pub fn register(
+        &self,
+        (phone, inbox): (PeerKey, &Arc<Inbox>),
+        new: Box<Registration>,
+        budget: &Arc<Budget>,
+        at_ms: u64,
+    ) {
+        if budget.admits(REGISTRATION_BYTES_MAX, Claim::Large) {
+            let share = Some(budget.share(REGISTRATION_BYTES_MAX));
+            let event = Event::Register(new, Arc::downgrade(inbox), share);
+            self.waking.note([Note { phone, at_ms, event }]);
+        }
     }
 }
 

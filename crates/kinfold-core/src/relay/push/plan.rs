@@ -280,7 +280,7 @@ impl Plan {
         for Note { at_ms, event, .. } in &look.notes {
             match event {
                 Event::Change(change) => record.change(change, self.dated(*at_ms), &self.pace),
-                Event::Register(new, inbox) => {
+                Event::Register(new, inbox, _) => {
                     let is_member = is_vouched || inbox.upgrade().is_some_and(|it| it.is_member());
                     look.answer = match self.register(record, new, is_member, *at_ms) {
                         Err(PushRefusal::NoRoom) if now_ms < at_ms + vouching_ms => {

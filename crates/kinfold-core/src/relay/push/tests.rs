@@ -50,6 +50,7 @@ fn registers(serial: u32) -> Event {
     Event::Register(
         Box::new(Registration { serial: Serial(serial), token: token(serial) }),
         Weak::new(),
+        None,
     )
 }
 

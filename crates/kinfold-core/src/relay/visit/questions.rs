@@ -35,6 +35,11 @@ impl Questions {
         self.waiting.is_empty()
     }
 
+    /// How many journals have any.
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn shed(&mut self) {
         self.waiting.shed();
     }
@@ -78,13 +83,18 @@ impl Visit {
             return self.session.send_busy(id, &mut self.counters);
         }
         let stake = first.and_then(|_| self.relay.join_round(id));
-        stake.iter().for_each(|stake| stake.tell(&self.inbox));
+        if let Some(stake) = &stake {
+            stake.tell(&self.inbox);
+            stake.count_in(&self.relay.budget);
+        }
         // The rounds of a partition that is between two cells wait for that, and take no room from others.
         let entry = (stake.is_some() && self.relay.ends_rounds_of(id))
             .then(|| self.relay.line.door.enter());
         let waiting =
             Waiting { batch, stake, entry, came_at: self.came_at, came_ms: now.monotonic_ms };
-        self.questions.waiting.entry(id).or_default().push_back(waiting);
+        // Most have one, and a queue would make room for four.
+        let line = self.questions.waiting.entry(id).or_insert_with(|| VecDeque::with_capacity(1));
+        line.push_back(waiting);
     }
 
     /// Lets those pass whose rounds have ended, and says `busy` for those that have waited too long.

@@ -50,6 +50,9 @@ impl Visit {
                 self.batches.insert(index, batch);
                 return Ok(false);
             }
+            if !self.batches.is_empty() && !self.may_go_on() {
+                return Ok(true);
+            }
         }
     }
 
@@ -127,7 +130,8 @@ impl Visit {
                         self.relay.answer_seek(&mut self.session, from, now)?
                     }
                     (Message::Register(new), Some(presence)) => {
-                        presence.register(self.session.peer, new, &self.inbox, now.monotonic_ms)
+                        let link = (self.session.peer, &self.inbox);
+                        presence.register(link, new, &self.relay.budget, now.monotonic_ms)
                     }
                     _ => {}
                 }
@@ -219,6 +223,9 @@ impl Visit {
         let caller =
             &mut Caller { relay, now, inbox, session, counters, takes_backlog, passed, opened_at };
         let served = work(mailbox, caller);
+        if mailbox.is_readable_by(inbox) {
+            self.holding.note_readable(id);
+        }
         match session.is_sending(id) || counters.busy_sent > busy_before {
             true => self.backlogs.insert(id),
             // A note must not cost its journal's photo the way into the line.

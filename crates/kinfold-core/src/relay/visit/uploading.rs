@@ -115,8 +115,7 @@ impl Visit {
             let has_ended =
                 !behind.is_empty() || waiting.gather_until_ms.min(waiting.quiet_ms) <= now_ms;
             let unhandled = self.session.arrived_bytes() - chunks[0].offset;
-            upload
-                .hold(&self.relay, unhandled as usize + self.batches.len() * super::MESSAGE_BYTES);
+            upload.hold(&self.relay, unhandled as usize + self.batches.len() * super::BATCH_BYTES);
             match upload.needs() {
                 Needs::Nothing(object) => break Ok(object),
                 _ if waiting.deadline_ms <= now_ms => {

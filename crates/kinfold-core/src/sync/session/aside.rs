@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use super::Session;
 use crate::JournalId;
+use crate::limits::FRAME_BYTES_MAX;
 use crate::shed::Shed;
+use crate::wire::Message;
 
 /// Most answers are shorter.
 const BYTES_USUAL: usize = 1000;
@@ -56,8 +58,9 @@ impl Session {
     /// What was written about journal `id` since then, if anything was to be set aside.
     pub fn take_aside(&mut self, id: JournalId) -> Option<Aside> {
         let mut aside = self.asides.open.take()?;
-        if aside.is_empty() {
-            aside.bytes = Vec::new();
+        // What is counted must be about what it takes.
+        if aside.is_empty() || aside.bytes.capacity() > BYTES_USUAL {
+            aside.bytes.shrink_to_fit();
         }
         *self.asides.counts.entry(id).or_default() += 1;
         *self.asides.bytes_like(&aside) += aside.bytes.len();
@@ -84,10 +87,17 @@ impl Session {
         self.charge();
     }
 
-    /// Sends whole messages, if there are any.
-    pub fn send_encoded(&mut self, id: JournalId, bytes: &[u8]) {
-        if !bytes.is_empty() {
-            self.writer(id).extend_from_slice(bytes);
+    /// Sends whole messages, in as many frames as they need.
+    pub fn send_encoded(&mut self, id: JournalId, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let out = self.writer(id);
+            let (first, rest) = bytes
+                .split_at(Message::fitting_bytes(bytes, FRAME_BYTES_MAX.saturating_sub(out.len())));
+            out.extend_from_slice(first);
+            bytes = rest;
+            if !bytes.is_empty() {
+                self.seal();
+            }
         }
     }
 }

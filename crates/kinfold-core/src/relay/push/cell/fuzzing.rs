@@ -93,7 +93,7 @@ impl Service {
         let token = Some(PushToken::Fcm { token: "token".into() });
         let wanted = Change::Wanted { need: Need::Agreement, is_spare: false, turns: None };
         for event in [
-            Event::Register(Box::new(Registration { serial: Serial(1), token }), Weak::new()),
+            Event::Register(Box::new(Registration { serial: Serial(1), token }), Weak::new(), None),
             Event::Change(wanted),
         ] {
             service.pass(0)?;

@@ -6,6 +6,7 @@ mod catching_up;
 mod certainty;
 mod comparisons;
 mod drops;
+mod floods;
 mod imports;
 mod lapses;
 mod new_disks;

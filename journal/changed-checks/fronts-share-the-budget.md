@@ -1,0 +1,8 @@
+# Fronts share the relay's one budget
+
+`all_fronts_together_hold_a_bounded_amount_and_small_frames_pass_longest` demanded that large frames fill half of 256 MiB, and small ones the other half.
+That total is now [the budget](../a-budget-for-links.md) of all links. Half of it may go to what links keep, so large frames stop at five eighths.
+The test demands five eighths and three, each within 2% as before. The total is the same.
+
+`a_peer_that_asks_on_and_on_without_reading_is_dropped` piled up answers with 8,000 questions about one journal in each frame. Only the last of those is now answered, so 1,000 such frames left too little unread.
+It asks about 2,001 journals in each frame. Both its demands are the same: the link ends within 1,000 frames, and the relay has sent under 5 MiB by then.
