@@ -15,7 +15,7 @@ Any of the three may change the slip at any time, and the change waits for a rou
 | Breaks | The last break that each site has counted in a recovery's wait, and each site's spell | The higher of each wins. |
 | Device use | Whether a device has asked | Yes wins. |
 | List | The newest list of relays that any twin has taken into account, and the journal's mailboxes under it | The higher version wins. |
-| Pass | The operator's pass. If a relay's list admits the journal and its mailbox is empty, that relay signs one, so that any twin takes the genesis. | Either, always the same one. |
+| Pass | The operator's pass. If a relay's list admits the journal, that relay signs one, so that any relay that gets the slip takes the genesis. | Either, always the same one. |
 | Bans | How often the journal has been banned or admitted again, which is odd while it is banned | The higher wins. |
 | Vouched | Which of its mailboxes on old relays an [import](layouts.md#the-layout-awaits-imports) has vouched for | They join. |
 | Fresh starts | How often all its facts have had to go | The higher wins. |

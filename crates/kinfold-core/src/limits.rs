@@ -303,6 +303,10 @@ pub(crate) const LEG_PARTS_MAX: usize = 256;
 pub const LAYOUT_RELAYS_MAX: usize = 1024;
 /// The mailboxes of other cells that a relay drops each second after a move. The rest wait.
 pub const TWIN_DROPS_MAX: usize = 1024;
+/// The admitted journals that a relay of a cell gives the service's pass each second. The rest wait, and so does a move.
+pub(crate) const TWIN_ADMISSIONS_MAX: usize = 1024;
+/// The latest time that an order to ban counts with, in the year 10889. That leaves numbers for all later orders.
+pub(crate) const BAN_ORDER_MS_MAX: u64 = 1 << 48;
 /// The most partitions in one move, whose phones wait together at its handover. A command moves the rest afterwards.
 pub const MOVE_PARTITIONS_MAX: usize = 256;
 /// The longest name of a relay or a site in a layout. A longer one is refused.

@@ -333,6 +333,14 @@ fn check_twins(staffing: &Staffing, layout: &Layout, replies: &Replies) -> Resul
                 if replies.contains_key(&old.key) { Certainty::Sure } else { Certainty::Unsure };
             let is_short =
                 |twin: &&Post| figures(replies, twin).is_none_or(|it| it.certainty < least);
+            if figures(replies, old)
+                .is_some_and(|it| it.certainty == Certainty::Sure && it.unshared_admissions > 0)
+            {
+                return Err(Error::Refused(format!(
+                    "{} is still telling its twins which journals need no pass. Wait for that",
+                    old.name
+                )));
+            }
             if let Some(twin) = layout.twins_of(old).find(is_short) {
                 return Err(Error::Refused(format!(
                     "{} has not caught up, and may lack what {old} has. Wait for that. If {old} is gone for good, \
@@ -370,7 +378,14 @@ fn next_stage(
     };
     let behind = Vec::from_iter(layout.relays_of(moving.to).filter_map(lag));
     let wait = |what: String| Err(Step::Wait(format!("Moving {moving}: {what}.")));
+    let is_sharing =
+        |post: &&Post| figures(replies, post).is_some_and(|it| it.unshared_admissions > 0);
     match (moving.stage, unsure.is_empty(), behind.is_empty()) {
+        (Stage::Copying, true, _)
+            if let Some(post) = layout.relays_of(moving.from).find(is_sharing) =>
+        {
+            wait(format!("{} is still noting which journals need no pass", post.name))
+        }
         _ if first_full(layout, moving, replies).is_some() => wait(behind.join(", ")),
         (Stage::HandedOver, _, true) => Ok(None),
         (Stage::Copying, true, true) => Ok(Some(Stage::Leaving)),

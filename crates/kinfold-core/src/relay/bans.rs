@@ -29,6 +29,7 @@ pub struct TakenOrder {
     /// Whether this relay has banned the journal for it, or has lifted the ban.
     pub is_change: bool,
     id: JournalId,
+    is_banned: bool,
     number: u64,
     stake: Arc<Stake>,
 }
@@ -63,7 +64,14 @@ impl Mailboxes {
                 let is_change = mailbox.set_banned((journal, rows), (self, now), order)?;
                 Ok((is_change, Slip::load(rows)?.bans()))
             })?;
-            let order = |((is_change, number), stake)| TakenOrder { is_change, id, number, stake };
+            let is_banned = order.is_banned;
+            let order = |((is_change, number), stake)| TakenOrder {
+                is_change,
+                id,
+                is_banned,
+                number,
+                stake,
+            };
             Ok(taken.zip(self.join_round(id)).map(order))
         })
     }
@@ -71,12 +79,13 @@ impl Mailboxes {
     /// Whether two sites have synced the order's number, and no higher one had been confirmed. If not, give it again.
     pub fn is_obeyed(
         &self,
-        TakenOrder { id, number, stake, .. }: &TakenOrder,
+        TakenOrder { id, is_banned, number, stake, .. }: &TakenOrder,
         now: Time,
     ) -> Result<bool> {
         let is_current = stake.outcome() == Some(Outcome::Kept) && !stake.is_doubted();
         let slip = self.look_into(*id, now, |_, replica| Slip::load(&mut replica.rows))?;
-        Ok(is_current && slip.is_some_and(|it| it.bans() == *number))
+        Ok(is_current
+            && slip.is_some_and(|it| (it.bans(), it.is_banned()) == (*number, *is_banned)))
     }
 
     /// Takes back what [`copy_bans`](Self::copy_bans) has written. Call it before the first visit.

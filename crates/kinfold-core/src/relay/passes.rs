@@ -4,13 +4,14 @@
 //! so that any of them can found the mailbox again, here or on another relay.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use super::mailbox::Replica;
 use super::slip::Slip;
 use super::{Certainty, Mailboxes};
 use crate::crypto::SigningSecret;
+use crate::limits::TWIN_ADMISSIONS_MAX;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
 use crate::{Contact, JournalId, Pass, PeerKey, Result, Time, mailboxes};
@@ -30,8 +31,8 @@ pub(super) struct Passes {
     terms: OnceLock<PassTerms>,
     /// In order.
     admitted: RwLock<Vec<JournalId>>,
-    /// In a cell: whether the slips may have yet to say so.
-    has_unshared: AtomicBool,
+    /// In a cell: the slips of this many of those, from the first on, may have yet to say so.
+    unshared: AtomicUsize,
     /// The relays whose passes count.
     relays: RwLock<BTreeSet<PeerKey>>,
     /// Those of them that phones no longer pick.
@@ -50,24 +51,30 @@ impl Mailboxes {
     /// Takes these journals with no pass, in place of the last that it was told of.
     pub fn admit(&self, mut journals: Vec<JournalId>) {
         journals.sort_unstable();
-        *self.passes.admitted.write().unwrap_or_else(PoisonError::into_inner) = journals;
-        self.passes.has_unshared.store(true, SeqCst);
+        let mut admitted = self.passes.admitted.write().unwrap_or_else(PoisonError::into_inner);
+        self.passes.unshared.store(journals.len(), SeqCst);
+        *admitted = journals;
     }
 
-    /// Tells its twins of the admitted journals that have no mailbox. Until it is sure, it cannot know which those are.
+    /// Puts the service's pass in the slips of some more admitted journals. The admission then goes wherever the mailbox
+    /// does: to twins, to another cell and into backups. Until the relay is sure, it cannot know which have a pass.
     pub(super) fn share_admissions(&self, now: Time) -> Result<()> {
         let is_sure = self.cell_figures(now).is_some_and(|it| it.certainty == Certainty::Sure);
-        if !is_sure || !self.passes.has_unshared.swap(false, SeqCst) {
+        if !is_sure {
             return Ok(());
         }
-        let is_empty = |id: &JournalId| self.leads(*id) && self.indexed_digest(*id).is_none();
-        let empty = Vec::from_iter(read(&self.passes.admitted).iter().copied().filter(is_empty));
-        for id in empty {
-            self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
-                mailbox.note_admission((journal, rows), (self, now))
+        let (admitted, count) = (read(&self.passes.admitted), self.passes.unshared());
+        let left = count.saturating_sub(TWIN_ADMISSIONS_MAX);
+        let due = Vec::from_iter(admitted[left..count].iter().copied());
+        drop(admitted);
+        for id in due.into_iter().filter(|id| self.leads(*id)) {
+            self.look_into(id, now, |mailbox, Replica { rows, .. }| {
+                mailbox.note_admission(rows, (self, now))
             })?;
             self.shrink(now)?;
         }
+        // Unless it has been given another list meanwhile.
+        self.passes.unshared.compare_exchange(count, left, SeqCst, SeqCst).ok();
         Ok(())
     }
 
@@ -112,8 +119,8 @@ impl Passes {
         self.terms.get().is_some() && read(&self.admitted).binary_search(&id).is_err()
     }
 
-    pub fn has_unshared(&self) -> bool {
-        self.has_unshared.load(SeqCst)
+    pub fn unshared(&self) -> usize {
+        self.unshared.load(SeqCst)
     }
 
     /// A pass that any relay with this one's key takes, if its list admits the journal.

@@ -110,10 +110,25 @@ impl Description {
                 Error::Invalid(format!("the settings of relay {}: {error}", relay.name))
             })
         };
-        self.relays.iter().zip(layout.relays()).map(settings).collect()
+        let (texts, issuers): (Vec<_>, Vec<_>) =
+            self.relays.iter().zip(layout.relays()).map(settings).collect::<Result<_>>()?;
+        // Only the relay that holds a journal looks at its pass, whichever its phone has dialled.
+        match issuers.iter().position(|it| *it != issuers[0]) {
+            None => Ok(texts),
+            Some(odd) => Err(Error::Invalid(format!(
+                "relays {} and {} would admit different journals: give all relays the same `operator`, \
+                 `pass_key` and `admission`, under `[settings]`",
+                self.relays[0].name, self.relays[odd].name
+            ))),
+        }
     }
 
-    fn settings_of(&self, relay: &DescribedRelay, post: &Post) -> Result<String> {
+    /// With the keys whose passes it requires.
+    fn settings_of(
+        &self,
+        relay: &DescribedRelay,
+        post: &Post,
+    ) -> Result<(String, BTreeSet<PeerKey>)> {
         let mut table = toml::toml! {
             key_file = SERVICE_KEY
             [cells]
@@ -124,9 +139,8 @@ impl Description {
         merge_settings(&mut table, relay.settings.clone());
         let text = SETTINGS_HEADING.to_owned() + &files::to_toml(&table)?;
         let options = RelayOptions::parse(Path::new(SETTINGS), &text)?;
-        options.pass_issuer()?;
-        options.cells.as_ref().map(|cells| cells.listen_for(post, &options)).transpose()?;
-        Ok(text)
+        let listen = options.cells.as_ref().map(|cells| cells.listen_for(post, &options));
+        Ok((text, options.pass_issuers_in_service(listen.unwrap_or(Ok(options.listen))?)?))
     }
 
     /// The service's key, and the operator's layout. Without one, it is the newest in any relay's folder.

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -46,7 +47,21 @@ impl RelayOptions {
 
     /// The key whose passes the relay requires, if it does.
     pub(crate) fn pass_issuer(&self) -> Result<Option<PeerKey>> {
-        let is_local = self.listen.ip().to_canonical().is_loopback() && !self.proxy_protocol;
+        self.pass_issuer_at(self.listen, self.proxy_protocol)
+    }
+
+    /// The keys whose passes a relay of a service requires, which must be the same for all. Other relays bring it phones
+    /// at `relays_listen`, so it is not open by default just because its own port for phones is private.
+    pub(crate) fn pass_issuers_in_service(
+        &self,
+        relays_listen: SocketAddr,
+    ) -> Result<BTreeSet<PeerKey>> {
+        let issuer = self.pass_issuer().and_then(|_| self.pass_issuer_at(relays_listen, false))?;
+        Ok(issuer.into_iter().chain(issuer.and(self.operator)).collect())
+    }
+
+    fn pass_issuer_at(&self, listen: SocketAddr, is_proxied: bool) -> Result<Option<PeerKey>> {
+        let is_local = listen.ip().to_canonical().is_loopback() && !is_proxied;
         match (self.admission, self.pass_key.or(self.operator)) {
             (Some(Admission::Open), _) => Ok(None),
             (_, Some(operator)) => Ok(Some(operator)),
@@ -55,9 +70,8 @@ impl RelayOptions {
                 Err(Error::Invalid("passes need `operator`, the key that signs them".into()))
             }
             (None, None) => Err(Error::Invalid(format!(
-                "strangers could reach {} and fill the relay: set `operator` to the key that signs \
-                 passes, or set `admission = \"open\"`",
-                self.listen
+                "strangers could reach {listen} and fill the relay: set `operator` to the key that signs \
+                 passes, or set `admission = \"open\"`"
             ))),
         }
     }

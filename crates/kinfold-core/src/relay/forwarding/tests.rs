@@ -402,6 +402,36 @@ fn all_fronts_together_hold_a_bounded_amount_and_small_frames_pass_longest() {
 }
 
 #[test]
+fn a_relay_that_only_forwards_can_write_about_pushes_under_no_key() {
+    for writer in [1, FRONT] {
+        let mut rig = Rig::new();
+        let (front, writer) = (&rig.forwarders[FRONT], rig.forwarders[writer].own.key);
+        let errand = Errand::Courier(writer);
+        let _pipe = front.open(&rig.forwarders[0].own, errand, (None, &mut Vec::new()));
+        rig.pump();
+        assert!(rig.calls.is_empty());
+        assert_eq!(rig.trunks[&0][1].end(), Some(TrunkEnd::Malformed));
+    }
+}
+
+#[test]
+fn a_relay_of_a_cell_can_write_about_pushes_only_under_its_own_key() {
+    for (writer, calls) in [(3, 1), (1, 0)] {
+        let Rig { forwarders, now, .. } = Rig::new();
+        let [near, far] = [[3, 0], [0, 3]].map(|[near, far]| {
+            Trunk::new(
+                &forwarders[near],
+                (&forwarders[far].own, &forwarders[far].layout(), crate::Revision::OWN),
+                None,
+            )
+        });
+        let errand = Errand::Courier(forwarders[writer].own.key);
+        let _pipe = forwarders[3].open(&forwarders[0].own, errand, (None, &mut Vec::new()));
+        assert_eq!(far.receive(&near.take_frame(now).unwrap()).len(), calls);
+    }
+}
+
+#[test]
 fn a_relay_that_only_forwards_turns_away_the_crowd_that_a_cell_sends_off() {
     let mut rig = Rig::new();
     for _ in 0..300 {

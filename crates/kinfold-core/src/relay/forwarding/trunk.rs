@@ -235,6 +235,16 @@ impl Trunk {
         }
     }
 
+    /// Any relay brings phones. Only one of a cell writes about pushes, and only under the key that it has proved.
+    fn may_send(&self, errand: Errand) -> bool {
+        let has_cell =
+            || self.forwarder.layout().relay_with(self.far).is_some_and(|it| it.cell.is_some());
+        match errand {
+            Errand::Visit(_) | Errand::Search { .. } => true,
+            Errand::Courier(writer) => writer == self.far && has_cell(),
+        }
+    }
+
     /// `None` means that the message breaks the protocol.
     fn handle(
         &self,
@@ -246,7 +256,8 @@ impl Trunk {
             TrunkMessage::Open(number, errand) => {
                 let is_theirs =
                     number % 2 != state.next_leg % 2 && !state.legs.contains_key(&number);
-                (is_theirs && self.forwarder.own.cell.is_some()).then_some(())?;
+                (is_theirs && self.forwarder.own.cell.is_some() && self.may_send(errand))
+                    .then_some(())?;
                 let (near, far) = Pipe::pair(&self.forwarder.relay);
                 self.shared.add(state, number, near, None);
                 calls.push(errand.call(far));

@@ -171,7 +171,7 @@ impl Mailbox {
         };
         if has_dropped {
             self.note_dropped(cell);
-            self.note_admission((journal, rows), (cell.relay, cell.now))?;
+            self.note_admission(rows, (cell.relay, cell.now))?;
         }
         Ok(())
     }

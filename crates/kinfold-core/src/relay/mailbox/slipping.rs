@@ -153,13 +153,13 @@ impl Mailbox {
         if caller.is_doubted(self.id) { Ok(()) } else { self.open_gap_in_cell(rows, cell, gap) }
     }
 
-    /// Lets a phone found the mailbox through any twin, if it is empty and this relay's list admits the journal.
+    /// Lets a phone found the mailbox through any relay that comes to have its slip, if this relay's list admits the journal.
     pub(in crate::relay) fn note_admission(
         &mut self,
-        (journal, rows): (&Journal, &mut Rows),
+        rows: &mut Rows,
         (relay, now): (&Mailboxes, Time),
     ) -> Result<()> {
-        if let Some(cell) = InCell::of(relay, now).filter(|_| journal.root.chain == 0)
+        if let Some(cell) = InCell::of(relay, now)
             && Slip::load(rows)?.pass.is_none()
             && let Some(pass) = relay.passes.for_admitted(self.id)
         {

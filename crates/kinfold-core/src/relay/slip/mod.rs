@@ -182,7 +182,9 @@ impl Slip {
         } else {
             self.lift_ban(author)
         }
-        self.bans = self.bans.max(given_ms << 1 | u64::from(is_banned));
+        self.bans = self
+            .bans
+            .max(given_ms.min(crate::limits::BAN_ORDER_MS_MAX) << 1 | u64::from(is_banned));
     }
 
     /// Takes a higher number from a relay's copy. With no goods to drop it opens no gap, since twins may have lifted that ban.

@@ -18,6 +18,9 @@ pub struct CellFigures {
     pub damaged_mailboxes: u64,
     /// The mailboxes that wait for a twin's reply.
     pub waiting_mailboxes: u64,
+    /// The admitted journals whose slips may have yet to say so. Until then, only this relay knows.
+    #[serde(default)]
+    pub unshared_admissions: u64,
     /// Since it started.
     pub counts: CellCounts,
     /// Both its twins.
@@ -83,6 +86,7 @@ impl Mailboxes {
             is_cut_off: twins.is_cut_off(now),
             damaged_mailboxes: state.disk.damaged.len() as u64,
             waiting_mailboxes: state.rounds.open_count() as u64,
+            unshared_admissions: self.passes.unshared() as u64,
             counts: state.counts,
             twins: figures.collect(),
             arrival: state.moves.arrival(state.saved_arrival()),

@@ -298,7 +298,7 @@ impl Mailboxes {
         let has_chores = self.is_disk_note_stale(twins, &state)
             || state.evicted_at != state.restarted_at
             || state.write_off().is_some()
-            || (state.disk.certainty == Certainty::Sure && self.passes.has_unshared())
+            || (state.disk.certainty == Certainty::Sure && self.passes.unshared() > 0)
             || state.may_have_foreign
             || (is_linked && !state.disk.damaged.is_empty());
         let of_twins = state.twins.values().flat_map(|twin| {

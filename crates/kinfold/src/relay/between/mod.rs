@@ -75,9 +75,11 @@ impl Between {
         let files = KeptFiles::of(cells, options);
         let (kept, secret) = (files.load(service)?, open_given_key(&cells.own_key_file)?);
         let post = layouts::post_in(&kept.layout, PeerKey(secret.public()))?;
-        let lanes = Lanes::new(&kept.layout, &post, None);
+        let (lanes, listen) =
+            (Lanes::new(&kept.layout, &post, None), cells.listen_for(&post, options)?);
+        options.pass_issuers_in_service(listen)?;
         Ok(Some(Arc::new(Self {
-            listener: Listener::bind_for(Entry::BETWEEN_RELAYS, cells.listen_for(&post, options)?)?,
+            listener: Listener::bind_for(Entry::BETWEEN_RELAYS, listen)?,
             credentials: Credentials::new(&secret),
             settings: Settings::between_relays(),
             view: RwLock::new(Arc::new(View { layout: Arc::new(kept.layout.clone()), lanes })),

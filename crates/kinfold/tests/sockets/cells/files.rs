@@ -70,6 +70,8 @@ fn a_bad_description_is_refused_before_anything_is_written() {
         ("listen = '127.0.0.1:1'\ncells.listen = '0.0.0.0:1'", "`listen` needs another port"),
         ("cells.listen = '127.0.0.1:0'", "needs a port"),
         ("data = '.'", "outside `data`"),
+        ("cells.listen = '0.0.0.0:1'", "strangers"),
+        (&format!("operator = '{}'", "ab".repeat(32)), "the same `operator`"),
     ] {
         let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
         description.relays[2].settings = settings.parse().unwrap();

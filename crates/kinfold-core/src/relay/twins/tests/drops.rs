@@ -176,6 +176,38 @@ fn a_journal_that_one_twins_list_admits_can_be_founded_through_any_also_after_a_
 }
 
 #[test]
+fn an_order_with_the_latest_time_can_be_undone() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    for is_banned in [true, false] {
+        assert!(trio.obeys(A, &people, BanOrder { is_banned, given_ms: u64::MAX }));
+        assert!(trio.order(B, &people, !is_banned));
+        assert_eq!(trio.refuses(&people), [!is_banned; 3]);
+    }
+}
+
+#[test]
+fn an_admission_outlasts_every_relay_whose_list_had_it() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let require = |trio: &mut Trio, site, admitted| {
+        let (issuers, secret) = (Vec::new(), SigningSecret::from_bytes([9; 32]));
+        trio.relay(site).mailboxes().require_passes(PassTerms { issuers, secret, admitted });
+    };
+    require(&mut trio, B, vec![people.id]);
+    assert_eq!(trio.figures(B).unshared_admissions, 1);
+    trio.run(2_000);
+    assert_eq!(trio.figures(B).unshared_admissions, 0);
+    for site in Site::ALL {
+        trio.restart(site);
+        require(&mut trio, site, Vec::new());
+        trio.run(2_000);
+    }
+    assert!(trio.order(C, &people, true) && trio.order(C, &people, false));
+    trio.found(&people);
+}
+
+#[test]
 fn a_save_that_meets_a_ban_is_not_confirmed() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);

@@ -1,0 +1,8 @@
+# A holder of `service.key` can ban a journal for good
+- **Found by:** the tester of connectors (a model).
+- **Showed:** an order with the highest `given_ms` banned a journal. `ban --lift` exited with 0, and the journal stayed banned.
+- **Cause:** the order's time became the ban's number unchecked, and no number is above the highest. `is_obeyed` compared only numbers.
+- **Fix:** an order's time counts up to 2^48 ms, which leaves nearly all numbers for later orders. `is_obeyed` also demands that the journal is as ordered.
+- **Rejected:** refusing times that are far ahead of the relay's clock. A relay with a wrong clock would then refuse every ban, or take any.
+- **Test:** `an_order_with_the_latest_time_can_be_undone`, and the case of this name.
+- **Cost:** none. A highest number that a relay had stored before this still cannot be passed, but `--lift` now says that it has failed.
