@@ -1,10 +1,10 @@
 //! More questions than rounds can end in time.
 
 use super::*;
-use crate::limits::DOOR_QUESTIONS_MIN;
+use crate::limits::DOOR_QUESTIONS_IDLE;
 use crate::sync::BUSY_MS;
 
-const QUARTER: usize = DOOR_QUESTIONS_MIN / 4;
+const QUARTER: usize = DOOR_QUESTIONS_IDLE / 4;
 const WARDS: usize = 32;
 
 impl Trio {
@@ -77,7 +77,7 @@ fn a_save_is_stored_and_reaches_the_twins_though_the_question_behind_it_is_refus
     let mut trio = Trio::with(&people);
     [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
     let greedy = trio.dial(A, guardian(&people, 0));
-    for number in 0..DOOR_QUESTIONS_MIN {
+    for number in 0..DOOR_QUESTIONS_IDLE {
         let phone = if number < 2 * QUARTER { greedy } else { trio.dial(A, guardian(&people, 1)) };
         let goods = save(&people, 0, None, 2).0;
         trio.say(phone, JournalId(crate::Hash::of("ward", &number).0), [goods, question()]);
@@ -102,4 +102,21 @@ fn the_door_widens_with_the_questions_that_pass_and_narrows_a_second_later() {
     }
     assert_eq!(refused_of(3 * QUARTER, 1_000 + MOMENT_MS), 0);
     assert_eq!(refused_of(3 * QUARTER, MOMENT_MS), QUARTER);
+}
+
+#[test]
+fn after_slow_rounds_the_door_lets_few_wait_and_widens_again_in_a_calm() {
+    let mut trio = Trio::new();
+    let refused_of = |trio: &mut Trio, pause_ms| {
+        let crowd = trio.crowd(QUARTER);
+        trio.run(pause_ms);
+        trio.count_refused(&crowd)
+    };
+    [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
+    trio.crowd(WARDS);
+    trio.run(1_500);
+    trio.stalled.clear();
+    trio.run(1_200);
+    assert_eq!(refused_of(&mut trio, 15_000), QUARTER - WARDS);
+    assert_eq!(refused_of(&mut trio, MOMENT_MS), 0);
 }
