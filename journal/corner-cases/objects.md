@@ -76,7 +76,7 @@ A later separate relay heeds such stamps too, and leaves one that no folder has.
 **Invariant.** A mailbox never sends a wrong body, and never forgets a journal because of its bucket.
 
 **Rule.** The relay checks each body that it reads against its hash. If one is wrong, or the object is missing from a bucket that has the relay's marker, the object is **lost**.
-So is one that three hauls in a row fail to read while the bucket answers other reads and does not throttle. A lost object is still tried, and is deleted only once its bodies are back.
+So is one that three hauls in a row fail to read while the bucket answers other reads beside it. A lost object is still tried, and is deleted only once its bodies are back.
 The relay then lists the journal's objects and reads any that the listing leaves out. If the lost one is listed, it reads them all. It sends `Wanted`, with the positions of as many lost bodies as it has room for, to one member that holds them. If that one sends nothing for 10 s,
 the relay has the connected members ask again, and the next to ask gets the message. In a service, each relay does so for its own links. A metered phone heeds it only while a recovery or an agreement is open, or a small save has been pending for a day. The bodies go back into the rows, and leave in a new object.
 

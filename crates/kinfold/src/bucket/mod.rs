@@ -62,8 +62,6 @@ const TRANSFER_WAIT: Duration = Duration::from_secs(15);
 const PUT_WAIT_MAX: Duration = Duration::from_secs(16 * 60);
 /// A new object is looked for this often, a second apart, since some servers show one late.
 const READ_BACKS_MAX: u32 = 3;
-/// For this long after the bucket has asked for fewer requests, no failed read speaks against an object.
-const THROTTLE_AGE_MAX: Duration = Duration::from_secs(30);
 /// Objects that are remembered as slow to begin, at about 200 bytes each. At it, one is forgotten.
 const SLOW_OBJECTS_MAX: usize = 1024;
 /// How long a first use waits for the server's name. A dead name server costs the resolver 5 s.
@@ -116,7 +114,6 @@ struct Shared {
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     put_wait: Mutex<Duration>,
-    throttled_at: Mutex<Option<Instant>>,
     /// The paths whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
     slow: Mutex<BTreeSet<Path>>,
     counts: Counts,
@@ -164,7 +161,6 @@ impl OpenBucket {
             enrolled: Mutex::default(),
             keeps_versions: Default::default(),
             put_wait: Mutex::new(TRANSFER_WAIT),
-            throttled_at: Mutex::default(),
             slow: Mutex::default(),
             counts: Counts::default(),
         });
@@ -359,14 +355,20 @@ impl Client {
         self.await_answer(path, begin).await
     }
 
-    /// Waits for the start of an answer about `path`, and longer if one has been late before.
+    /// Waits for the start of an answer about `path`, and longer if one has been late before. If it is then
+    /// late again, that says nothing about the rest of the bucket.
     async fn await_answer<T>(
         &self,
         path: &Path,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, Trouble> {
-        let wait = if self.shared.slow.lock().contains(path) { TRANSFER_WAIT } else { ANSWER_WAIT };
-        let begun = self.within(wait, request).await;
+        if self.shared.slow.lock().contains(path) {
+            let answer =
+                async { tokio::time::timeout(TRANSFER_WAIT, request).await.ok().transpose() };
+            let answer = self.before(std::future::pending(), answer).await?;
+            return answer.ok_or_else(|| self.note_failure(Trouble::Silent));
+        }
+        let begun = self.within(ANSWER_WAIT, request).await;
         if matches!(begun, Err(Trouble::Silent)) {
             let slow = &mut *self.shared.slow.lock();
             if slow.len() >= SLOW_OBJECTS_MAX {
@@ -407,17 +409,16 @@ impl Client {
         };
         let trouble = match self.stop.run_until_cancelled(timed).await {
             Some(Some(Ok(answer))) => return Ok(answer),
-            Some(Some(Err(error))) => {
-                if matches!(trouble::status_of(&error), Some(429 | 503)) {
-                    *self.shared.throttled_at.lock() = Some(Instant::now());
-                }
-                error.into()
-            }
+            Some(Some(Err(error))) => error.into(),
             Some(None) => self.shared.trouble.lock().insert(Trouble::Silent).clone(),
             None => return Err(Trouble::Silent),
         };
+        Err(self.note_failure(trouble))
+    }
+
+    fn note_failure(&self, trouble: Trouble) -> Trouble {
         self.shared.counts.failures.fetch_add(1, Relaxed);
-        Err(self.shared.failure.lock().insert(trouble).clone())
+        self.shared.failure.lock().insert(trouble).clone()
     }
 
     fn path(&self, rest: &str) -> Path {
@@ -450,11 +451,6 @@ impl Bucket for Client {
 
     /// Servers throttle by a key's prefix, so it asks among the journal's objects for one that cannot exist.
     fn probe(&self, id: JournalId) -> Result<(), Miss> {
-        let is_throttled =
-            self.shared.throttled_at.lock().is_some_and(|at| at.elapsed() < THROTTLE_AGE_MAX);
-        if is_throttled {
-            return Err(Miss::OutOfReach);
-        }
         let nothing = self.journal_path(id).join("none");
         let store = self.shared.runtime.block_on(self.objects())?;
         // Any 404 will do, or a server whose words for that are never clear would have no lost object refilled.

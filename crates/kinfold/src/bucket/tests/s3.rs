@@ -240,9 +240,13 @@ fn an_object_that_cannot_be_read_back_is_not_written_and_leaves_no_copy() {
 
 #[test]
 fn a_read_that_fails_speaks_against_its_object_only_if_others_would_work() {
-    for (is_alone, status, is_suspect) in
-        [(true, 400, true), (false, 400, false), (true, 503, false)]
-    {
+    for (is_alone, status, is_suspect) in [
+        (true, 400, true),
+        (false, 400, false),
+        (true, 503, true),
+        (false, 503, false),
+        (false, 429, false),
+    ] {
         let (server, bucket) = Server::start();
         let name = put(&bucket.client, ORIGINAL).unwrap();
         let failing = if is_alone { hex::encode(name).leak() } else { "/objects/" };
@@ -316,6 +320,15 @@ fn an_object_that_is_slow_to_begin_is_not_blamed_and_is_then_waited_for() {
     server.lock().delay = ANSWER_WAIT + Duration::from_millis(500);
     assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::OutOfReach));
     assert_eq!(read(&bucket.client, name, 0..1), Ok(vec![1]));
+}
+
+#[test]
+fn an_object_that_is_late_again_does_not_put_the_bucket_down() {
+    let (server, OpenBucket { client, .. }) = &Server::start();
+    let name = put(client, ORIGINAL).unwrap();
+    client.shared.slow.lock().insert(client.object_path(ID, name));
+    let _hung = server.lock();
+    assert_eq!((read(client, name, 0..1), client.is_up()), (Err(Miss::OutOfReach), true));
 }
 
 #[test]

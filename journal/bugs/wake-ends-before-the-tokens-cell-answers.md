@@ -1,0 +1,18 @@
+# In a service of several cells, a wake can succeed without sending the phone's push token
+
+Open. **Found by** the tester of clients and connectors (a model). The case of this name shows it.
+
+**Trigger.** Two cells. The phone's key, and so its token, belongs to one, and all its journals to the other. It sets or removes its token, and syncs as the manual says. The first cell answers later than the second: the script pauses one of its relays for 0.5 s.
+With no fault at all it happened in 2 of 240 first wakes on loopback. A cell that stays the slower one should do it in every wake.
+
+**Expected.** The wake waits its 3 s for the token's answer, or says that it has not had one.
+
+**What came.** `sync` exits with 0 after 3 ms, and has sent no registration. `push-token` lists no relay. The next recovery's question goes to the removed token.
+In the twin (`SET=1`) it goes to the replaced token, and the new one gets nothing. So no push can cause the wake that would mend this.
+
+**Cause.** The phone registers only once it has heard `TakesTokens` (crates/kinfold-core/src/node/net/link/push_token.rs:92), which the cell of its key sends.
+The forwarder greets that cell with an empty frame that nothing awaits (relay/forwarding/front.rs:309 and 364). So the other cell's answers can come first, and the link then counts as idle (node/net/link.rs:42).
+
+**Repeats.** Every time, both ways. Both controls pass. It shows on 1f96463d too.
+
+**Cure to try.** Have the forwarder say `TakesTokens` itself, ahead of any answer, or await the first greeting as it does a part with messages. A phone with an unanswered token could also wait for the book.
