@@ -11,7 +11,7 @@ use kinfold_fleet::ports::Ports;
 use serde_json::{Value, json};
 
 use crate::imports::make_original;
-use crate::releases::{RELEASES, SINCE_0_10_0, assert_refills, install, unpack};
+use crate::releases::{RELEASES, SINCE_CELLS, assert_refills, install, unpack};
 use crate::support::PROGRAM;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -107,7 +107,7 @@ fn a_relay_with_its_bucket_is_imported_into_a_cell() {
 
 #[test]
 fn a_cell_starts_on_its_folders_and_serves_the_journal() {
-    for release in SINCE_0_10_0 {
+    for release in SINCE_CELLS {
         let (folder, mut phones) = unpack(release);
         let old = phones.home("cells");
         let operator = Operator::load(&old.join(DESCRIPTION)).unwrap().unwrap();
@@ -132,7 +132,7 @@ fn a_cell_starts_on_its_folders_and_serves_the_journal() {
 
 #[test]
 fn a_backup_of_cells_fills_an_empty_cell() {
-    for release in SINCE_0_10_0 {
+    for release in SINCE_CELLS {
         let (folder, mut phones) = unpack(release);
         let (cell, address) = start_cell(folder.path(), |_, _| {});
         let backup = phones.home("cells/backup").display().to_string();
@@ -143,7 +143,7 @@ fn a_backup_of_cells_fills_an_empty_cell() {
 
 #[test]
 fn a_drafts_backup_is_restored_with_its_printed_key() {
-    for release in SINCE_0_10_0 {
+    for release in SINCE_CELLS {
         let (_folder, phones) = unpack(release);
         let [file, key] =
             ["draft.backup", "draft.key"].map(|it| phones.home(it).display().to_string());

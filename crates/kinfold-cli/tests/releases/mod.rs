@@ -1,12 +1,12 @@
 //! What the program of each release since 0.8.0 has written. Never change such a fixture: add one with `./make`.
 //!
-//! | In `VERSION.tar.gz` | Is |
+//! | In `RELEASE.tar.gz` | Is |
 //! | --- | --- |
 //! | `ann` | An owner's home, without its data folder |
 //! | `relay` | A relay with her journal, and her photo in its bucket |
 //! | `service`, up to 0.9.0 | The same on a service on PostgreSQL with that relay's key: its bucket, its backup and a dump of its cell |
-//! | `cells`, from 0.10.0 | The same on a cell that answers for that key: the operator's files, each relay's folder, the bucket and a backup |
-//! | `draft.backup`, `draft.key`, from 0.10.0 | A draft's backup, and its printed key |
+//! | `cells`, since cells | The same on a cell that answers for that key: the operator's files, each relay's folder, the bucket and a backup |
+//! | `draft.backup`, `draft.key`, since cells | A draft's backup, and its printed key |
 //! | `old`, `new`, `parcel` | A move that has begun |
 //! | `ids.json`, `chain.json`, `keys.state`, `pass` | Her ids, her exported chain, a look-up's state and her pass |
 //! | `operator`, `relays.toml` | An operator's public key, and its signed list |
@@ -20,9 +20,10 @@ use kinfold::{Vault, VaultContents};
 use kinfold_cli::cluster::{Cluster, Lifetime};
 use tempfile::TempDir;
 
-pub const RELEASES: [&str; 3] = ["releases/0.8.0", "releases/0.9.0", "releases/0.10.0"];
+/// `cells` is commit 1f96463d, the first release with cells, which has no number of its own.
+pub const RELEASES: [&str; 3] = ["releases/0.8.0", "releases/0.9.0", "releases/cells"];
 /// Those that had cells, and backups of drafts.
-pub const SINCE_0_10_0: &[&str] = RELEASES.split_at(2).1;
+pub const SINCE_CELLS: &[&str] = RELEASES.split_at(2).1;
 
 /// Unpacks the fixture at this path under `tests/`.
 pub fn unpack(name: &str) -> (TempDir, Cluster) {

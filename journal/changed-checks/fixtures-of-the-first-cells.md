@@ -1,0 +1,6 @@
+# The fixtures of cells are what 1f96463d wrote
+
+`tests/releases/0.10.0.tar.gz` and `backup-of-cells-1` had been written by 9aaeba79, which was never released and whose slips [no other program reads](../revisions-between-relays.md).
+`cells.tar.gz` takes the place of the first. The same script wrote it with the program of 1f96463d. The second is again that commit's file. No assertion has changed.
+
+`what_0_7_0_wrote_gets_versions_that_it_refuses` now expects a depot of version 4.
