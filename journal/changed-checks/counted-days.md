@@ -16,3 +16,5 @@ A trial now waits until its relay has condemned, spared or deleted an object, wh
 
 `relay_up` waits until its relay listens, and ends the case if it does not start. An open bug's case fails CI unless it exits with 0 or 1 and no Python traceback.
 `repeated-import-bans-again` again syncs before any guardian wakes.
+`repeated-import-revives-mailbox` also demands that the tablet catches up in the end, and `late-relay-hands-thief-the-password` that the stolen device hears of its removal. Both used to pass if nothing synced at all.
+Two cases on pushes wait for the push, for as long as they used to sleep. `twins-keep-photo-in-one-site` waits until its cell is whole.

@@ -32,7 +32,6 @@ long syscall(long number, long a, long b, long c, long d, long e, long f) {
 C
 DAYS_RELAY=$D/days-relay
 printf '#!/bin/sh\nDAYS_FILE=%s LD_PRELOAD=%s exec %s "$@"\n' "$D/days" "$D/days.so" "${NEW:-$K}" >"$DAYS_RELAY"; chmod +x "$DAYS_RELAY"
-await() { for _ in $(seq 300); do "$@" && return; sleep 0.2; done; return 1; }
 listed() { find bucket -path "*/$1/*" -type f ! -name '*#*' 2>/dev/null | sed -E 's|.*/([^/]*/[^/.]*).*|\1|' | sort -u; }
 journals() { listed objects | cut -d/ -f1 | uniq | wc -l; }
 has() { [ "$(journals)" = "$1" ]; }

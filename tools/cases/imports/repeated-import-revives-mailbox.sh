@@ -11,4 +11,5 @@ k ann put note new >/dev/null; rounds 2 ann "${G[@]}"; need "the later save" "$(
 [ -n "${CONTROL:-}" ] || imports; sleep 2
 code=$(syncs tablet); cut -c1-300 sync.out; note=$(val tablet note)
 want "sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no
+rounds 2 "${G[@]}"; want "once the guardians have woken" "$(syncs tablet) $(val tablet note)" "0 new"
 exit $BAD

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Requests that one phone passes on must not hold back the question of another person, also once a guardian has said no to them.
+from cell import becomes
 from pushing import *
 
 start_pushing_relays(1, "phone_gap_s = 2")
@@ -27,9 +28,9 @@ if not CONTROL:
     for code in codes:
         k("di", "decline", code)
 wake("di"), time.sleep(9)
+need(becomes(lambda: pushes("bob", "question")), "no push came")
 before = len(pushes("bob", "question"))
-need(before, "no push came")
-ask("zoe2", "gus", "zoe"), time.sleep(15)
+ask("zoe2", "gus", "zoe"), becomes(lambda: len(pushes("bob", "question")) > before, 15)
 after = len(pushes("bob", "question"))
 print(
     f"One phone's requests caused {before} visible pushes. Zoe's recovery then caused {after - before}."

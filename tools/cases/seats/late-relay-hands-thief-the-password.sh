@@ -9,7 +9,9 @@ for _ in 1 2 3 4; do k1 g1 g2 g3; done; k1 a
 [ "$(k a operations | jq -r '.operations[-1].state')" = "done" ] || die "the removal is not done"
 [ $CONTROL = 0 ] || put a password new
 relay_down 0; relay_up 1
-"$K" --home "$D/b" --quiet serve >/dev/null 2>&1 & B=$!; sleep 5
-k1 a; sleep 2; kill $B; wait $B
+"$K" --home "$D/b" --json serve >serving 2>/dev/null & B=$!
+has_status() { k b status | jq -e "$1" >/dev/null; }
+await test -s serving || die "the stolen device does not run"; sleep 5
+k1 a; await has_status '.own.phase == "removed"' || die "the stolen device has heard nothing"; sleep 2; kill $B; wait $B
 want "the password, on the stolen device" "$(val b password | grep -cx new)" 0
 exit $BAD
