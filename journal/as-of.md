@@ -50,3 +50,17 @@ A word takes 106 bytes on the wire, against 15 for the old one. That is about 1 
 - If a guardian's clock and the relay's are both ahead, `as_of` can be too late by the smaller error. A look-up leaves out words that are dated beyond its own clock.
 - A server that accepts an age of 3 days can admit a removed device for that long, if the removal is hidden from every relay that it asks. 0.9.0 allowed 6 days with a bad relay, and held honest removals up for 7.
 - Guardians no longer warn a relay of 0.9.0. Its old words go on convincing a server of 0.9.0 for up to 6 days, so relays must be upgraded before phones.
+
+## Two clocks that are ahead
+
+A word whose guardian and relay were both ahead counts once the look-up's clock has reached its date. With two guardians who never heard of a removal, it makes a quorum after that removal.
+No rule that takes a word from one wake can end this. Take a phone that was switched off for ten days and meets a sound relay, and one that restarts at once with a clock ten days ahead and meets a relay that agrees.
+Both see the same, and the first must give its word. In the second case the look-up, ten days later, sees what it sees in the first.
+
+| Option, none of them built | Why not |
+| --- | --- |
+| Date a word no later than the last one plus steady time | Steady time stands still while a phone is off, so its dates would lag for good. |
+| Date it no later than another guardian's latest word | It takes one more wrong clock, and no more. `as_of` would lag by a further round of wakes, past the servers' 3 days. |
+| Sign a nonce of the server, or a public beacon | That is sound, since the value did not exist earlier. But guardians would have to reach every server, or all would depend on one outside service. |
+
+`known_issue_as_of_stays_before_a_removal_though_a_guardians_clock_and_a_relays_were_ahead` shows it.

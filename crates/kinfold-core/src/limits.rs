@@ -343,8 +343,9 @@ pub(crate) const DOOR_QUESTIONS_IDLE: usize = 2 * LINK_CHANNELS_MAX;
 pub(crate) const MAILBOX_UPLOADS_MAX: usize = 16;
 /// The mailboxes that wait for work on the bucket. Further ones are left to the sweep.
 pub(crate) const BUCKET_CHORES_MAX: usize = 65_536;
-/// A mailbox asks a guardian for its word again once the last is this old.
-pub const WORD_EVERY_S: u64 = 24 * 3600;
+/// A mailbox asks a guardian for its word again once the last is this old. That is less than a night, so
+/// that each day's first wake gives one.
+pub const WORD_EVERY_S: u64 = 6 * 3600;
 /// A look-up leaves out a word that is dated further than this beyond its own clock.
 pub const WORD_AHEAD_S_MAX: u64 = 300;
 /// The closings of one epoch that a look-up takes. No replica holds more, even if every guardian has signed several.

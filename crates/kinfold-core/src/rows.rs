@@ -200,6 +200,8 @@ pub(crate) enum Table {
     Words = 112,
     /// Number 0, in a mailbox: the generation that its last loss began.
     Term = 113,
+    /// By device number: the keys that its phone was dropping when it got that seat.
+    Dropping = 117,
     /// By seat: what each of its branches weighs.
     Allotments = 120,
     /// Number 0, in a mailbox: the last member for which it has started again.

@@ -1,4 +1,4 @@
-//! A guardian's daily word, from which a look-up learns as of when an identity's keys hold.
+//! A guardian's word, from which a look-up learns as of when an identity's keys hold.
 //!
 //! A word says what was so at one time, and binds its guardian to nothing. So it is true wherever and whenever it is
 //! shown, and losing it costs only freshness. Mailboxes keep words and phones do not, so no word changes a digest.

@@ -252,6 +252,7 @@ impl Journal {
             return self.erase(rows);
         }
         self.note_compaction(rows, proposal)?;
+        self.pass_on_dropping(rows, &old)?;
         self.turn_over(rows)?;
         self.settle_current(rows)
     }

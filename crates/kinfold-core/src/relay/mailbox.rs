@@ -78,8 +78,8 @@ struct Listener {
     refused_at_bytes: Option<u64>,
     /// It lacks something that no push would bring. None may overtake that, so it gets none until it has asked.
     must_ask: bool,
-    /// The day on which it was last asked for its word.
-    word_day: Option<u64>,
+    /// The period of [`WORD_EVERY_S`](crate::limits::WORD_EVERY_S) in which it was last asked for its word.
+    word_period: Option<u64>,
     /// The term in which it was last answered.
     answered: Option<Term>,
     /// In a cell: the openings of gaps as of which it was last answered.
@@ -735,7 +735,7 @@ impl Mailbox {
                 questions: 0,
                 refused_at_bytes: None,
                 must_ask: false,
-                word_day: None,
+                word_period: None,
                 answered: None,
                 openings: None,
             });

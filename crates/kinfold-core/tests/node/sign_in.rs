@@ -1,5 +1,6 @@
 //! Which phones sign, and what a look-up makes of mailboxes that are old, bad or at odds.
 
+mod removals;
 mod words;
 
 use std::time::Duration;

@@ -136,6 +136,7 @@ impl Owner<'_> {
         self.unless_calm(journal, |owner, journal| {
             owner.advance_operations(journal, may_sign)?;
             if let Some(proof) = may_sign {
+                owner.publish_dropping(journal, proof)?;
                 owner.publish_objections(journal, proof)?;
                 owner.publish_consent(journal)?;
                 owner.review_lists(journal)?;

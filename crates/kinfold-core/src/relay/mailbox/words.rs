@@ -12,7 +12,7 @@ use crate::wire::Message;
 use crate::word::WordWanted;
 
 impl Mailbox {
-    /// Asks the caller for its word if that is due. Other such guardians that listen are made to ask, once a day.
+    /// Asks the caller for its word if that is due. Other such guardians that listen are made to ask.
     pub(super) fn ask_for_words(
         &mut self,
         (journal, rows): (&Journal, &mut Rows),
@@ -27,11 +27,11 @@ impl Mailbox {
             let seat = guardians.find(|it| it.phone() == listener.reader.peer);
             let Some(seat) = seat.filter(|it| !journal.is_revoked(it.key)) else { continue };
             let held = words.iter().find(|it| it.guardian == seat.key).map(|it| it.dated);
-            let (wanted, day) = (WordWanted { wall_s, held }, wall_s / WORD_EVERY_S);
+            let (wanted, period) = (WordWanted { wall_s, held }, wall_s / WORD_EVERY_S);
             if !wanted.is_due() {
                 continue;
             }
-            let is_new = listener.word_day.replace(day) != Some(day);
+            let is_new = listener.word_period.replace(period) != Some(period);
             if Arc::ptr_eq(&listener.inbox, caller.inbox) {
                 caller.session.send(self.id, &Message::WordWanted(wanted));
             } else if is_new {
@@ -49,19 +49,9 @@ impl Mailbox {
         for word in journal.words(rows)? {
             caller.session.send(self.id, &Message::Word(word));
         }
-        if is_dropping_a_key(journal, rows)? {
+        if journal.is_dropping_a_key(rows)? {
             caller.session.send(self.id, &Message::Dropping);
         }
         Ok(())
     }
-}
-
-/// Whether a proposal that drops a device's key is open, and needs no further yes or wait.
-fn is_dropping_a_key(journal: &Journal, rows: &mut Rows) -> Result<bool> {
-    let (poll, epoch) = (journal.poll(rows)?, &journal.epoch);
-    let eligible = poll.eligible(journal);
-    Ok(poll.proposals.iter().any(|(id, proposal)| {
-        (eligible.contains(id) || proposal.removed_phone(epoch).is_some())
-            && epoch.follow(proposal).is_ok_and(|next| next.removal > epoch.number)
-    }))
 }

@@ -60,6 +60,38 @@ fn each_guardian_gives_each_mailbox_one_word_a_day_and_no_phone_gets_one() {
 }
 
 #[test]
+fn a_wake_gives_a_word_though_it_comes_earlier_than_the_day_before() {
+    let mut world = World::new(2);
+    for hours in [23, 8] {
+        world.only(&[]);
+        world.pass(hours * 3600);
+        world.wake(&GUARDIANS);
+        assert!(is_fresh(&mut world), "after {hours} hours");
+    }
+}
+
+/// No rule can tell this guardian from one that has been switched off for those days (journal/as-of.md).
+#[test]
+#[should_panic = "as_of is after the removal"]
+fn known_issue_as_of_stays_before_a_removal_though_a_guardians_clock_and_a_relays_were_ahead() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for ahead_s in [10 * DAY_S as i64, -10 * DAY_S as i64] {
+        [4, RELAYS[0]].iter().for_each(|it| world.peers[*it].clock_s += ahead_s);
+        world.wake(if ahead_s > 0 { &[4] } else { &[] });
+    }
+    world.set_online(RELAYS[0], false);
+    world.only(&[OWNER, 2, 3, 4]);
+    remove_second(&mut world);
+    world.only(&[]);
+    let removed_s = now_s(&world);
+    world.set_online(RELAYS[0], true);
+    world.pass(11 * DAY_S);
+    world.wake(&[5, 6]);
+    assert!(as_of_at(&mut world, |_| {}) <= Some(removed_s), "as_of is after the removal");
+}
+
+#[test]
 fn a_relay_that_is_resumed_with_its_memory_and_its_clocks_hides_no_removal_before_as_of() {
     let mut world = World::new(2);
     let opened = world.time(RELAYS[1]);

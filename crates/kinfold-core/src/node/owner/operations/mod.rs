@@ -1,6 +1,7 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
 mod changes;
+mod dropping;
 mod objections;
 mod overtaken;
 mod recovery;

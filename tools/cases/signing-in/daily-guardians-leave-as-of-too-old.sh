@@ -9,7 +9,7 @@ at_minute() {
   printf '#!/bin/sh\nexec unshare --time --boottime %s env AHEAD_S=%s LD_PRELOAD=%s %s "$@"\n' $(($1 * 60)) $(($1 * 60)) "$DAYS_SO" "$NOW" > "$K"; chmod +x "$K"
   relay_up 0; relay_up 1
 }
-all_wake() { for h in a $G; do for try in $(seq 20); do k $h sync --at-most 20s >/dev/null 2>&1 && continue 2; sleep 0.2; done; die "$h cannot sync"; done; }
+all_wake() { for h in a $G; do for _ in $(seq 20); do k $h sync --at-most 20s >/dev/null 2>&1 && continue 2; sleep 0.2; done; die "$h cannot sync"; done; }
 phone a $G; found a $G; all_wake                                              # Monday, 9:00
 read -r J I < <(k a status | jq -r '.own | "\(.journal) \(.identity)"')
 at_minute $((24 * 60 + (CONTROL == 1 ? 30 : -30))); all_wake; all_wake        # Tuesday, 8:30, which is the trigger, or else 9:30
