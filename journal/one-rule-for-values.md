@@ -48,6 +48,11 @@ Each write ends all that the earlier ones of its log do, so a read needs only th
 | A delete may carry hints too. | Later writes took them for spares, and a replaced value showed. |
 | A batch's delete needs only the spares that a put does. | With room for one, an earlier version of a renamed value lost its name. |
 
+Two more fell to the recorded runs of hot keys.
+
+- All spared values came last. So two values changed places when a later write spared one of them, in one run of eight. Values now go by their own number of spares, which is fixed.
+- `changes` counted every answer that had the app read, so two tokens differed though nothing had changed. It now counts one for each state.
+
 A batch's delete still names its own values as spares. No read needs that, but a phone of 1f96463d would otherwise end them.
 
 ## The two conflicts
@@ -61,8 +66,8 @@ The second has no cure. An honest tablet's edit of a film, and a thief's write t
 If the laptop's edit ended the film in the first history, a thief could hide any value with it in the second. The model's `RepeatsPendingLists` shows that.
 Counting the list once its seat has a later acknowledged save fails too: the thief's seat gets saves acknowledged until its removal.
 
-So a put gives a **hint**: it spares such a value for the pending write. That ends nothing new, but a spared value comes after the others.
-The order can still be wrong if the put is itself spared for a rename, or already has eight spares.
+So a put gives a **hint**: it spares such a value for the pending write. That ends nothing new, but a value comes after each write that spares it.
+The order can still be wrong if the put already has eight spares, or its list is full.
 
 ## Cost
 

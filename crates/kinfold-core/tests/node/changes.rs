@@ -156,6 +156,7 @@ fn pages_of_pending_keys_show_what_is_saved_and_acknowledged_between_them() {
 fn a_folder_that_is_put_back_has_the_app_read_what_it_may_have_read_since_its_token() {
     let (mut world, _) = mirrored();
     let token = world.call(OWNER, |node| node.changes(None, 9)).unwrap().token;
+    assert_eq!(world.call(OWNER, |node| node.changes(None, 9)).unwrap().token, token);
     world.put(SECOND, "note", b"first");
     world.run();
     world.call(OWNER, |node| node.get(&"note".into(), Scope::Latest)).unwrap();

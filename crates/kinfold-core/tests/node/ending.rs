@@ -256,17 +256,16 @@ fn a_compaction_keeps_a_replaced_write_while_only_that_ends_a_spared_value() {
     meet(&mut world, &[TABLET, OWNER, LAPTOP]);
     world.put(LAPTOP, "old", b"over the film");
     rename(&mut world, OWNER, ("new", &large("film")), false);
+    meet(&mut world, &[LAPTOP, OWNER]);
     world.put(OWNER, "old", b"note");
     ["1", "2"].into_iter().for_each(|it| _ = world.put(OWNER, "other", it.as_bytes()));
     set_guardians_metered(&mut world, true);
-    set_metered(&mut world, SECOND, true);
-    [LAPTOP, OWNER].into_iter().for_each(|it| with_guardians(&mut world, &[it, SECOND]));
-    world.put(SECOND, "old", b"merged");
-    compact_alone(&mut world, SECOND);
-    assert_eq!(world.get(SECOND, "other", Scope::History).unwrap(), [b"2"]);
+    with_guardians(&mut world, &[LAPTOP, OWNER]);
+    compact_alone(&mut world, OWNER);
+    assert_eq!(world.get(OWNER, "other", Scope::History).unwrap(), [b"2"]);
     set_guardians_metered(&mut world, false);
     with_guardians(&mut world, &[TABLET]);
-    assert_eq!(recovered(&mut world), ["merged"]);
+    assert_eq!(recovered(&mut world), ["note"]);
 }
 
 #[test]
@@ -330,6 +329,57 @@ fn the_history_has_a_write_before_one_that_it_dismisses_by_place() {
     with_guardians(&mut world, &[OWNER]);
     ["second", "third"].into_iter().for_each(|it| _ = world.put(OWNER, "old", it.as_bytes()));
     assert_eq!(shown(&mut world, OWNER, Scope::History), ["third", "second", "first"]);
+}
+
+#[test]
+fn an_edit_repeats_the_hashes_of_its_ancestors_so_that_a_compaction_can_drop_those() {
+    let mut world = family();
+    world.put(OWNER, "old", &large("film"));
+    meet(&mut world, &[OWNER, TABLET]);
+    world.put(TABLET, "old", b"note");
+    set_guardians_metered(&mut world, true);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[TABLET, LAPTOP]);
+    world.put(LAPTOP, "old", b"edit");
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(world.call(LAPTOP, Node::space).unwrap().reclaimable_bytes, 4);
+}
+
+#[test]
+fn a_delete_in_a_full_journal_leaves_a_renamed_photo_its_name_and_holds_up_no_note() {
+    let mut world = with_a_shared(&large("photo"));
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    world.put(OWNER, "old", b"note");
+    with_guardians(&mut world, &[OWNER]);
+    world.set_quota(&[OWNER], 140_000);
+    assert!(matches!(
+        world.call(OWNER, |it| it.put(&"more".into(), b"x")),
+        Err(Error::Full { .. })
+    ));
+    let delete = world.call(OWNER, |node| node.delete(&"old".into())).unwrap();
+    world.set_quota(&[OWNER], 1 << 24);
+    let later = world.put(OWNER, "later", b"note");
+    with_guardians(&mut world, &[OWNER]);
+    assert!(world.acked(OWNER, delete) && world.acked(OWNER, later));
+    assert_eq!(settled(&mut world, OWNER), ["photo"]);
+}
+
+#[test]
+fn two_values_keep_their_order_when_a_later_write_spares_one_of_them() {
+    for (renamer, other) in [(OWNER, SECOND), (SECOND, OWNER)] {
+        let mut world = family();
+        [(OWNER, "one"), (SECOND, "two")]
+            .into_iter()
+            .for_each(|(phone, it)| _ = world.put(phone, "old", it.as_bytes()));
+        rename(&mut world, renamer, ("new", b"value"), true);
+        meet(&mut world, &[renamer, TABLET]);
+        set_guardians_metered(&mut world, true);
+        world.put(TABLET, "old", b"note");
+        with_guardians(&mut world, &[renamer, other]);
+        let before = settled(&mut world, other);
+        with_guardians(&mut world, &[TABLET, other]);
+        assert_eq!(settled(&mut world, other), [&["note".into()], &before[..]].concat());
+    }
 }
 
 fn pending(world: &mut World, phone: usize) -> Vec<String> {

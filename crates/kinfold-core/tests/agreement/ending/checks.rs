@@ -149,12 +149,10 @@ fn judge(journal: &Journal, known: &[Known], key: usize, view: Set) -> [(Fault, 
         let ridden = union(journal.riders, |it| journal.runs[it].keys[key].rides);
         beside |= unmoved & (save.held & is_sure | it.knew & it.saw & !ridden);
         behind |= unmoved & it.heard & !is_sure;
-        if has(shown & !journal.spared(key, view), run)
-            && keys[key].spared.count_ones() < journal.scope.spares_few
-        {
+        if has(shown, run) && keys[key].spared.count_ones() < journal.scope.spares_few {
             let listed =
                 union(keys[key].hashes & save.held, |it| journal.runs[it].keys[key].hashes);
-            first |= unmoved & listed & !journal.spared(key, view);
+            first |= unmoved & listed & !keys[key].spared;
         }
     }
     let unseen = hidden & !union(all, |it| known[it].knew);

@@ -214,8 +214,8 @@ impl Journal {
             .fold(0, |all, log| all | newest(log & view & self.writes[key]))
     }
 
-    /// What the last writes of `key` in `view` spare. Those values come last.
-    pub fn spared(&self, key: usize, view: Set) -> Set {
+    /// What the last writes of `key` in `view` spare.
+    fn spared(&self, key: usize, view: Set) -> Set {
         union(self.last(key, view), |run| self.runs[run].keys[key].spared)
     }
 
@@ -308,8 +308,11 @@ impl Journal {
             | union(save.held & self.riders, |it| list_of(it).rides);
         let needed = left
             & (self.found(key, below) | self.found(key, save.settled) | write.places & nameable);
-        for value in each(needed).chain(each(left & held & !below)) {
-            if has(needed, value) || write.spared.count_ones() < spares_few {
+        for value in each(needed).chain(each(left & (held | repeated(|it| it.hashes)) & !below)) {
+            if has(needed, value)
+                || (KINDS[save.kind].0[key] == Some(false) && has(held, value))
+                || write.spared.count_ones() < spares_few
+            {
                 let ending = each(batches).find(|it| has(self.ends(*it, key, below), value));
                 let sparing = each(batches).find(|it| has(list_of(*it).spared, value));
                 write.spare(

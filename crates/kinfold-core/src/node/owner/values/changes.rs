@@ -55,8 +55,9 @@ impl Owner<'_> {
             (branch, [indexed, &live, &journal.root.settled].map(|cut| cut.get(branch).min(seq)))
         }));
         let (mut keys, mut seen) = (None, now.clone());
-        let mut listings: Vec<Listing> =
-            self.env.rows.get(&journal.key(Table::Listings))?.unwrap_or_default();
+        let row = journal.key(Table::Listings);
+        let (listed, mut listings): (Hash, Vec<Listing>) =
+            self.env.rows.get(&row)?.unwrap_or_default();
         if let Some(token) = since
             && indexed.covers(&token.indexed)
             && let listing = Listing::in_digest(token.grounds)
@@ -69,14 +70,20 @@ impl Owner<'_> {
         }
         let more = seen != now;
         seen.retain(|branch, stages| *stages != [indexed.get(*branch); 3]);
-        if keys.as_ref().is_none_or(|it| !it.is_empty()) && !self.env.is_disk_full() {
-            count_one_more(&mut listings, self.env.imprint(0).sitting);
-            self.env.rows.put(&journal.key(Table::Listings), &listings)?;
+        let (grounds, sitting) = (self.grounds(journal, indexed)?, self.env.imprint(0).sitting);
+        // While nothing changes, neither does the token.
+        let state = Hash::of("kinfold 1 listing", &(grounds, &now, sitting));
+        if keys.as_ref().is_none_or(|it| !it.is_empty())
+            && state != listed
+            && !self.env.is_disk_full()
+        {
+            count_one_more(&mut listings, sitting);
+            self.env.rows.put(&row, &(state, &listings))?;
         }
         let listing = listings.last().copied().unwrap_or_default();
         let token = ChangeToken {
             indexed: indexed.clone(),
-            grounds: listing.into_digest(self.grounds(journal, indexed)?),
+            grounds: listing.into_digest(grounds),
             removal: journal.epoch.removal,
             unsettled: Vec::from_iter(seen),
         };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Lost;
+use super::{Lost, Writing};
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{DISMISSED_MAX, SITTINGS_MAX};
 use crate::node::Owner;
@@ -88,7 +88,7 @@ impl Owner<'_> {
         key: &Key,
         own: Lost,
     ) -> Result<()> {
-        self.place_write(journal, (key, true), Lane::Bulk, own).map(drop)
+        self.place_write(journal, (key, Writing::Put), Lane::Bulk, own).map(drop)
     }
 
     /// The list for `stretches` of current seats. Such a seat's snapshot can still have a save

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::is_safe;
 use super::sparing::{Beside, room_for_spares};
+use super::{Writing, is_safe};
 use crate::ids::encode;
 use crate::journal::{Cut, Journal};
 use crate::limits::{DELETE_BYTES_MAX, DISMISSED_STRETCHES_MAX, LISTED_HASHES_MIN, SPARED_FEW};
@@ -27,6 +27,9 @@ const DELETE_OVERHEAD_BYTES: usize = 192;
 struct Listing {
     spares: Vec<Spare>,
     hashes: Vec<Head>,
+    /// How many hashes fit, and how many spares it has before it leaves out those that are not needed.
+    room: usize,
+    few: usize,
     /// Settled facts, from which it must descend after all.
     parents: Vec<Head>,
     /// Pending writes, which need a rider.
@@ -40,7 +43,7 @@ impl Owner<'_> {
     pub(super) fn replace(
         &mut self,
         journal: &Journal,
-        (key, log, is_put): (&Key, LogId, bool),
+        (key, log, writing): (&Key, LogId, Writing),
         writes: &[Write],
         parents: &mut Vec<Head>,
         list: Option<&mut Dismissed>,
@@ -60,7 +63,8 @@ impl Owner<'_> {
             let heads = Vec::from_iter(own.chain(parents.iter().copied()));
             let below = journal.find_held(&mut self.env.rows, &heads)?.ancestors;
             let beside = self.beside(journal, key, writes, &below)?;
-            let listing = self.listing(journal, (log, is_put), &beside, &apart, list.as_deref())?;
+            let listing =
+                self.listing(journal, (log, writing), &beside, &apart, list.as_deref())?;
             if listing.parents.is_empty() {
                 break listing;
             }
@@ -77,27 +81,29 @@ impl Owner<'_> {
     fn listing(
         &mut self,
         journal: &Journal,
-        (log, is_put): (LogId, bool),
+        (log, writing): (LogId, Writing),
         beside: &Beside,
         apart: &[Write],
         list: Option<&Dismissed>,
     ) -> Result<Listing> {
         let Beside { key, below, .. } = *beside;
         let spares = self.needed_spares(journal, beside, list)?;
-        let parents = self.batches_to_follow(journal, (&spares, below), list)?;
-        let mut listing = Listing { spares, parents, ..Listing::default() };
         let few = room_for_spares(list).min(SPARED_FEW);
+        let mut listing = Listing { spares, few, ..Listing::default() };
         let depth = if beside.has_batches() { usize::MAX } else { room_for_hashes(key, list, &[]) };
         let mut held = Vec::new();
         for write in self.with_earlier(journal, key, apart, below, depth)? {
             match self.write_left_to(journal, beside, &write)? {
+                // Whoever has seen only this batch must leave the value too.
+                Some(spare) if writing == Writing::Move => listing.add_spare(spare, usize::MAX),
                 // Such an entry is not needed, but it puts the value behind this write.
                 Some(spare) => listing.add_spare(spare, few),
                 None => held.push(write),
             }
         }
-        let room = room_for_hashes(key, list, &listing.spares);
-        for write in held.split_off(room.min(held.len())) {
+        listing.parents = self.batches_to_follow(journal, (&listing.spares, below), list)?;
+        listing.room = room_for_hashes(key, list, &listing.spares);
+        for write in held.split_off(listing.room.min(held.len())) {
             match journal.root.settled.has(write.place) {
                 true => listing.parents.push(self.end_of_batch(journal, write.place)?),
                 false => self.add_without_rider(journal, log, beside, write, &mut listing)?,
@@ -110,32 +116,31 @@ impl Owner<'_> {
         let mut ancestors = Vec::from_iter(beside.newest.iter().filter(|it| below.has(it.place)));
         ancestors.sort_by_key(|it| it.head(journal).log != log);
         for by in ancestors.into_iter().chain(firm) {
-            self.repeat_hashes(journal, log, beside, by, (&mut listing, room))?;
+            self.repeat_hashes(journal, log, beside, by, &mut listing)?;
         }
         // A value that this device lacks shows until such a pending write settles, but behind this one.
-        let few = few.min(listing.spares.len() + (room - listing.hashes.len()) / 2);
-        for by in pending.into_iter().filter(|_| is_put) {
+        for by in pending.into_iter().filter(|_| writing == Writing::Put) {
             for value in by.hashes().filter(|it| !by.spares_value(it)) {
                 if !(listing.hashes.contains(&value) || listing.unlisted.contains(&value))
                     && listing.spares.len() < few
                     && journal.find(&mut self.env.rows, &value)?.is_none()
                     && !self.has_rider(journal, &value, log, below)?
                 {
-                    listing.add_spare(Spare { value, batch: by.head(journal) }, few);
+                    listing.add_hint(Spare { value, batch: by.head(journal) });
                 }
             }
         }
         Ok(listing)
     }
 
-    /// Has a write in `log` end what `by` does by hash, with up to `room` hashes in its `listing`.
+    /// Has a write in `log` end what `by` does by hash.
     fn repeat_hashes(
         &mut self,
         journal: &Journal,
         log: LogId,
         beside: &Beside,
         by: &Write,
-        (listing, room): (&mut Listing, usize),
+        listing: &mut Listing,
     ) -> Result<()> {
         let Beside { key, below, .. } = *beside;
         for head in by.hashes() {
@@ -148,13 +153,15 @@ impl Owner<'_> {
             }
             if beside.has_batches() || by.spares_value(&head) {
                 let target = self.target(journal, key, head)?;
-                if self.ender(journal, key, by, (&target, below))?.is_none()
-                    || self.left_to(journal, beside, &target)?.is_some()
-                {
+                if self.ender(journal, key, by, (&target, below))?.is_none() {
+                    continue;
+                }
+                if let Some(spare) = self.left_to(journal, beside, &target)? {
+                    listing.add_hint(spare);
                     continue;
                 }
             }
-            if listing.hashes.len() < room {
+            if listing.hashes.len() < listing.room {
                 listing.hashes.push(head);
             } else if let Some(place) = place.filter(|it| journal.root.settled.has(*it)) {
                 listing.parents.push(self.end_of_batch(journal, place)?);
@@ -216,6 +223,15 @@ impl Owner<'_> {
 }
 
 impl Listing {
+    /// Adds a spare that only puts its value behind this write, if that fits in the place of two hashes.
+    fn add_hint(&mut self, spare: Spare) {
+        let before = self.spares.len();
+        if self.hashes.len().max(LISTED_HASHES_MIN) + 2 <= self.room {
+            self.add_spare(spare, self.few);
+            self.room -= 2 * (self.spares.len() - before);
+        }
+    }
+
     fn add_spare(&mut self, spare: Spare, room: usize) {
         if self.spares.len() < room && self.spares.iter().all(|it| it.value != spare.value) {
             self.spares.push(spare);

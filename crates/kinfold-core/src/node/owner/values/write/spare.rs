@@ -4,7 +4,7 @@
 //! fit then blocks its log. So these writes go in a spare log, for which holders keep room, and descend
 //! only from what is settled.
 
-use super::{Lost, weight_bytes};
+use super::{Lost, Writing, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Shares, Starter};
 use crate::limits::LISTED_HASHES_MIN;
 use crate::node::Owner;
@@ -68,7 +68,7 @@ impl Owner<'_> {
         lane: Lane,
     ) -> Result<Head> {
         let (parents, dismissed) =
-            self.prepare_write(journal, (key, false), lane, Lost::Keep, true)?;
+            self.prepare_write(journal, (key, Writing::Delete), lane, Lost::Keep, true)?;
         let imprint = self.env.imprint(self.env.now.wall_s);
         let plain = Mutation::encode(key, Value::Deleted, imprint, dismissed.as_ref());
         self.write_even_if_full(journal, lane, &plain, parents)
