@@ -56,6 +56,9 @@ class Edit:
         return self.pattern.sub(lambda _: self.new, body)
 
 
+ENDING = "node/owner/values/ending.rs"
+LISTING = "node/owner/values/write/listing.rs"
+
 BUGS: dict[str, list[Edit]] = {
     "each-relay-has-its-own-budget": [
         Edit(
@@ -307,10 +310,27 @@ BUGS: dict[str, list[Edit]] = {
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
     "orphan-comes-back": [
         Edit(
-            "node/owner/values/ending.rs",
+            ENDING,
             "if is_dismissed { &mut ended }",
             "if false { &mut ended }",
         )
+    ],
+    # R5: of concurrent puts, only the first shows.
+    "concurrent-put-vanishes": [
+        Edit(ENDING, "Ok((kept, replaced))", "kept.truncate(1); Ok((kept, replaced))")
+    ],
+    # R5: a write ends what a rename has moved.
+    "rename-loses-its-value": [
+        Edit("node/owner/values/write/sparing.rs", "spare.filter(|_| is_left)", "None")
+    ],
+    # R5: a spare counts against every write that ends its value.
+    "rename-brings-a-value-back": [
+        Edit(
+            ENDING,
+            "Ok((shown, replaced))",
+            "shown.extend(replaced.extract_if(.., |it| spared.contains(&it.head(journal))));"
+            "Ok((shown, replaced))",
+        ),
     ],
     # R5: a list goes by positions alone.
     "snapshot-passes-for-lost": [
@@ -464,6 +484,7 @@ KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
 KINDS |= {name: "batches" for name in BUGS if name.startswith(("batch-", "changes-"))}
+KINDS |= {name: "renames" for name in BUGS if name.startswith("rename-")}
 KINDS |= {"relay-skips-a-statement": "releases"}
 KINDS |= {"each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(CELL_BUGS, "honest --cells")
@@ -474,6 +495,30 @@ TESTED: dict[str, tuple[str, Edit]] = {
     "half-a-batch-is-parked": (
         "keeping_the_orphans_of_a_rename_that_lacks_a_chunk_leaves_the_old_name",
         Edit("node/owner/values/parked/chunks.rs", "save.log.lane != Lane::Bulk", "true"),
+    ),
+    "ancestors-list-is-dropped": (
+        "an_edit_repeats_the_hashes_of_its_ancestors_so_that_a_compaction_can_drop_those",
+        Edit(LISTING, "ancestors.into_iter().chain(firm)", "firm"),
+    ),
+    "pending-list-is-repeated": (
+        "a_value_that_only_a_pending_write_has_replaced_never_comes_first",
+        Edit(LISTING, ".chain(firm)", ".chain(firm).chain(pending.clone())"),
+    ),
+    "compaction-forgets-riders": (
+        "a_compaction_keeps_a_replaced_write_while_only_its_riders_end_another",
+        Edit(
+            "node/owner/space/survey/steps.rs",
+            "step.has_full_list && !replaced",
+            "false && !replaced",
+        ),
+    ),
+    "compaction-takes-a-spare-for-an-end": (
+        "a_compaction_keeps_a_replaced_write_while_only_that_ends_a_spared_value",
+        Edit(
+            "node/owner/space/survey/steps.rs",
+            "if self.ends(journal, by,",
+            "if by.spares_value(&target.head) || self.ends(journal, by,",
+        ),
     ),
     "dropped-fact-is-passed-over": (
         "a_fact_that_a_compaction_has_dropped_has_the_app_read_everything",

@@ -7,3 +7,4 @@
 | The model `agreement/spared.rs` | With one photo and one rename, the photo neither loses its name nor returns. | `agreement/ending.rs` demands both for any values and renames, with riders, forks, damage and compactions. |
 | The planted bug `orphan-comes-back` | | The same line, which has moved to `values/ending.rs`. |
 | The hostile simulator's ledger | A put may be gone only if a save that stands held its first fact. | Or if that save's phone had shown its value as settled. A new seat repeats a put as another fact, so seed 88100032 of `edits` was failed wrongly. |
+| The hostile simulator's successor | A value that the former identity hides shows only if its key has an orphan. | The same for every key of the earlier kinds. A hot name of `renames` may instead have the orphan under a new name: a rename that is not firm has moved the value, and a firm write has followed its delete. |

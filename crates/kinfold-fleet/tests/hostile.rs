@@ -126,6 +126,11 @@ fn no_device_shows_part_of_a_batch_or_a_wrong_mirror() {
 }
 
 #[test]
+fn no_hidden_value_returns_and_no_renamed_one_lacks_a_name() {
+    hold(Kind::Renames, 0..12, &["hot_rename", "hot_names_checked", "hot_checked", "recovered"]);
+}
+
+#[test]
 fn users_see_what_the_model_does() {
     hold(Kind::Edits, 0..12, &["edit_if", "edit_conflict", "keep_orphan", "discard_orphan"]);
 }
@@ -210,6 +215,7 @@ fn they_hold_in_cells_on_seeds_that_have_failed() {
     for (kind, seed) in [
         (Kind::Moves, 31_000_040),
         (Kind::Edits, 31_000_114),
+        (Kind::Edits, 88_100_032),
         (Kind::People, 31_000_234),
         (Kind::Liars, 31_000_253),
         (Kind::Narrow, 31_000_410),

@@ -153,6 +153,7 @@ pub(super) fn edit(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
     if trial.edits.dice.percent(50) {
         look(trial, phone).context(name)?;
     }
+    super::renames::step(trial, phone)?;
     super::batches::step(trial, phone)
 }
 

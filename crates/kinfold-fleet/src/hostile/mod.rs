@@ -22,6 +22,7 @@ mod moving;
 mod people;
 mod plan;
 mod releases;
+mod renames;
 mod repairs;
 mod seating;
 mod storm;
@@ -39,6 +40,7 @@ use rayon::prelude::*;
 
 use self::batches::Batches;
 pub use self::command::Args;
+use self::renames::Renames;
 use self::trial::Trial;
 
 /// What a seed draws its trial from.
@@ -66,6 +68,8 @@ pub enum Kind {
     Snapshots,
     /// One of those three or the next, while apps make batches and follow `changes`
     Batches,
+    /// Edits or months, while users save and rename under two hot names on metered links
+    Renames,
     /// A few faults, and then months of short wakes and large values
     Months,
     /// A few faults, and then people who say no or whose phones change roles
@@ -123,11 +127,14 @@ pub fn run_seed(
 ) -> Summary {
     let trials: Trials = trials.into();
     let batches = (trials.kind == Kind::Batches).then(|| Batches::draw(seed));
-    let kind = batches.as_ref().map_or(trials.kind, |it| it.kind);
+    let renames = (trials.kind == Kind::Renames).then(|| Renames::draw(seed));
+    let kind = batches.as_ref().map(|it| it.kind).or(renames.as_ref().map(|it| it.kind));
+    let kind = kind.unwrap_or(trials.kind);
     let mut counts = BTreeMap::from([("seeds", 1)]);
     let trial = AssertUnwindSafe(|| {
         let mut trial = Trial::set_up(Trials { kind, ..trials }, seed, &mut counts, trace)?;
-        trial.batches = batches;
+        (trial.batches, trial.renames) = (batches, renames);
+        renames::begin(&mut trial)?;
         if kind == Kind::Deletes {
             return deletion::run(&mut trial).and_then(|()| cells::end_equal(&mut trial));
         }

@@ -136,7 +136,7 @@ impl Plan {
     /// Adds what sets `kind` apart. It has dice of its own, so the rest is drawn as for any kind.
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
-            Kind::Honest | Kind::Batches => {}
+            Kind::Honest | Kind::Batches | Kind::Renames => {}
             Kind::Buckets => {
                 (self.move_count, self.spins) = (self.move_count / 4, false);
                 (self.relays, self.small_quota) = (self.relays.max(1), false);

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{Error, JournalId, Key, Node, SaveState, Scope, Version};
 
+use crate::hostile::check::HOT_CONTEXT;
+use crate::hostile::renames::is_new_name;
 use crate::hostile::truth;
 
 type Values = Vec<Vec<u8>>;
@@ -42,9 +44,11 @@ pub(super) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> 
         None | Some(Err(Error::Refused(_) | Error::Busy(_))) => return Ok(false),
         Some(tried) => tried.context("R20: a successor cannot be made")?,
     };
+    // A rename's delete that a firm write has followed is no orphan, so only its new name tells of it.
+    let has_new_name = keys.iter().any(|(key, it)| is_new_name(key) && !it.orphans.is_empty());
     for (key, compared) in keys {
         compared
-            .check(has_pending)
+            .check(has_pending, has_new_name && key.context == HOT_CONTEXT && !is_new_name(&key))
             .with_context(|| format!("R20: a successor's {key:?} with {}", compared.lengths()))?;
     }
     ensure!(is_unchanged, "R20: making a successor has changed the former journal");
@@ -60,7 +64,7 @@ impl Compared {
     }
 
     /// No read shows whether one of the device's own pending writes is a delete of this key.
-    fn check(&self, has_pending: bool) -> Result<()> {
+    fn check(&self, has_pending: bool, may_be_renamed: bool) -> Result<()> {
         let mut firm = self.firm.iter().peekable();
         let uncovered =
             Vec::from_iter(self.shown.iter().filter(|it| firm.next_if_eq(it).is_none()));
@@ -68,7 +72,7 @@ impl Compared {
         let is_orphan = |value| self.orphans.iter().flatten().any(|it| it == value);
         ensure!(self.open.iter().all(is_orphan), "lacks the orphan of a value that is not firm");
         ensure!(
-            uncovered.is_empty() || !self.orphans.is_empty(),
+            uncovered.is_empty() || !self.orphans.is_empty() || may_be_renamed,
             "shows a replaced value, and no orphan has replaced it"
         );
         let (Some(settled), Some(own)) = (&self.settled, &self.own_pending) else { return Ok(()) };
