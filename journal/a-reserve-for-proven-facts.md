@@ -1,5 +1,7 @@
 # A reserve for proven facts
 
+[A share and a proof](a-share-and-a-proof.md) has since built most of this. The rest of this page is from before that.
+
 **Decision:** not built. The rule ends [the blocked recovery](bugs/thief-and-relay-block-recovery.md) only among phones and relays that all follow it. Beside 0.9.0 it either changes nothing, or lets a thief block a recovery alone.
 
 ## The rule

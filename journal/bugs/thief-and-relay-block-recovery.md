@@ -1,6 +1,7 @@
 # A thief and a bad relay can block a recovery (K10, open)
 
-Known before 0.6.0's testers. Test: `known_issue_a_thief_and_a_bad_relay_cannot_block_a_recovery`.
+Known before 0.6.0's testers. **Fixed but for tails** by [a share and a proof](../a-share-and-a-proof.md), which has the cost. The tests are `a_thief_and_a_bad_relay_cannot_block_a_recovery`,
+`a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery` and `a_mailbox_that_is_filled_anew_after_each_wipe_takes_no_room_from_a_recovery`. The rest of this page is from before that.
 
 **How it shows.** A stolen device gives each guardian another fork, and their closings name these. While each guardian waits for the others' forks, a
 relay hands it junk forks that the thief has signed, until its reserve is full. No guardian can then take the epoch over. With the junk offered by

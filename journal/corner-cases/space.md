@@ -5,12 +5,13 @@ The corner cases and tests of [space.md](../../docs/protocol/space.md), which ha
 ## R16. Everything has a bound in bytes
 
 **Rule.** Past a bound, a phone answers `busy` with a time to try again, or `full`. A thief with a device can fill the quota, and can give each guardian different facts.
-A recovery must then gather all of them (R10). So each phone keeps a [**reserve**](../../docs/limits.md#disk) beyond the quota, with room for all that the guardians and mailboxes together can have taken from a thief.
+A recovery must then gather all of them (R10). So each phone keeps a [**reserve**](../../docs/limits.md#disk) beyond the quota, with room for all that the guardians together can have taken from a thief. So does a relay.
+What a replica takes on anyone's word stays within its **share**: rows of 9 quotas, and a 22nd of the free logs.
 
 | What may use the reserve | When |
 | --- | --- |
 | Commits and statements | Always |
-| Facts that closings name, or a quorum's receipts | If they come from a guardian, a leaver or one of the phone's own relays, and never from a device or a friend. While a delete is pending, one receipt is enough. |
+| Facts that closings name, or a quorum's receipts | If they come from a guardian, a leaver or one of the phone's own relays, and never from a device or a friend. While a delete is pending, one receipt is enough. Past the share, a relay's run must begin with a [proven](../a-share-and-a-proof.md) fact. On a relay, receipts alone count only up to 12 quotas. |
 | Orphans, which no compaction can free | Once the base for their device's removal has settled (R11). One quota of them for each [writer](#room-for-each-device) that has left, and 7 at most, counts against the reserve. Any more count against the quota. |
 | Chunks whose value never came | Devices count them with the orphans, once their seat has a base or a later log. |
 
@@ -22,7 +23,7 @@ A recovery must then gather all of them (R10). So each phone keeps a [**reserve*
 
 **Rule.** A device accepts a put only while all that it holds stays within the quota. It may not know of the others' saves, but it always counts its own.
 So holders keep an **allotment** for each seat: 9/8 of a quota for its saves, and a quarter for its [deletes](#deleting-from-a-full-journal). After a recovery, each has 3/8 more.
-They take a run if it fits the journal's quota or that allotment. All allotments together stop at rows of 9 quotas.
+They take a run if it fits the journal's quota or that allotment. All allotments together stop at the share.
 
 A device that has lost its data folder, or was put back from a snapshot, cannot count the saves that it has forgotten. Its new log or fork therefore counts as a further **writer** of its seat,
 and adds one quota to the allotment. Up to three writers of a seat count. A save beyond that waits until a compaction has freed some of that device's values.
@@ -33,7 +34,7 @@ A phone that [saves its orphans again](agreement.md#an-honest-phone-that-loses-i
 
 ### Room for a recovery
 
-- A phone puts orphans only into the first half of its reserve, and only if a guardian, a leaver or one of its own relays sends them. It has not caught up while one of those holds an orphan that it lacks.
+- A phone takes orphans past the allotments only within its share, and only if a guardian, a leaver or one of its own relays sends them. Until its share is used up, it has not caught up while one of those holds an orphan that it lacks.
   An orphan that does not fit, and that only a device or a friend offers, stays there and fails no wake.
 - A new device's base may descend from a thief's facts that only one guardian had. If that guardian is lost, nobody takes those facts from the device, so nobody can store the base.
   When a peer says that it has no room, the device therefore signs a second base, from closings whose facts that peer holds. It drops the first once receipts for the second show that no quorum holds the first.

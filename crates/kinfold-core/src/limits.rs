@@ -119,8 +119,7 @@ pub const SEAT_BRANCHES_MAX: usize = 32;
 /// The most writers of one seat that each have a quota in its allotment: the first, and those after a lost
 /// data folder or a snapshot. Further ones share those quotas.
 pub const SEAT_WRITERS_MAX: usize = 3;
-/// The replicas that may each take different facts and pass them on: up to nine guardians, and two
-/// mailboxes or the three of a cell.
+/// How many shares a reserve holds: those of up to nine guardians, and of the three relays of a cell.
 pub const SOURCES_MAX: usize = HOLDERS_MAX + CELL_RELAYS;
 /// The relays of a cell. Each may take different facts from a thief, and holds what the others took too.
 pub const CELL_RELAYS: usize = 3;
@@ -135,6 +134,9 @@ pub const BRANCH_SHARES: usize = 22;
 /// The most branches with the retired ones, which take about 150 bytes of memory each. A device's
 /// index numbers them in 16 bits. A new device every month would use them up in 2,700 years.
 pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
+/// A mailbox adds no further step to a trail once it has this much, or has read facts of the second weight for it.
+pub(crate) const TRAIL_BYTES_FULL: usize = 16 << 10;
+pub(crate) const TRAIL_WEIGHT_BYTES_FULL: u64 = 8 << 20;
 /// The most heads in one message or statement.
 pub const HEADS_MAX: usize = BRANCHES_MAX;
 /// The most statements that one question names.

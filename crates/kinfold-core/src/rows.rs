@@ -208,6 +208,8 @@ pub(crate) enum Table {
     Laggard = 121,
     /// On a device: what the chunks weigh that end each log which its author has given up.
     Stranded = 122,
+    /// On a phone, by hash: a fact that a guardian is proven to have named, and that has yet to come.
+    Proven = 123,
     /// Number 0, in a mailbox of a cell: its slip, and for how long this relay has known of its last gap.
     Slip = 130,
     /// Number 0, in a mailbox of a cell: the digest that twins compare, for the depot's index.
@@ -299,7 +301,7 @@ impl Growth {
             Pledge,
             Allotments,
         ];
-        match is_in(&[Segment, Refill]) {
+        match is_in(&[Segment, Refill, Proven]) {
             true => Some(&mut self.fact_bytes),
             false => is_in(&chain).then_some(&mut self.chain_bytes),
         }

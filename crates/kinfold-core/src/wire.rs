@@ -186,6 +186,10 @@ pub(crate) enum Message {
     Had(Had),
     /// After a [`Self::Registered`] that says `Malformed`, since a phone of 0.9.0 would end the link at this refusal.
     Rejected(Serial),
+    /// To a mailbox, before a question: these heads are proven, and the facts below them have yet to be.
+    Trace(Vec<Head>),
+    /// In reply, newest first: a run up to such a head or up to the step before, with hashes in place of its bodies.
+    Step(Run),
 }
 
 /// The least goes first.
@@ -464,6 +468,8 @@ impl Message {
                 | Self::Word(_)
                 | Self::Dropping
                 | Self::Had(_)
+                | Self::Trace(_)
+                | Self::Step(_)
         )
     }
 
@@ -480,12 +486,14 @@ impl Message {
     fn is_well_formed(&self, length: usize) -> bool {
         match self {
             Self::Register(_) => length <= REGISTRATION_BYTES_MAX,
-            Self::Run(run) => run.is_well_formed() && run.is_whole(),
+            Self::Run(run) | Self::Step(run) => run.is_well_formed() && run.is_whole(),
             Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
             Self::Had(had) => had.heads.len() <= HEADS_MAX,
             Self::Lacks { lacks, .. } => lacks.len() <= ITEMS_MAX,
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
-            Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
+            Self::Forgotten(heads) | Self::Outdated(heads) | Self::Trace(heads) => {
+                heads.len() <= HEADS_MAX
+            }
             Self::Done(done) => {
                 done.lacks.len() <= ITEMS_MAX
                     && done.pages.len() <= PAGE_SUMS_MAX

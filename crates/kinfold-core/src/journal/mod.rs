@@ -20,6 +20,7 @@ mod logs;
 mod orphaned;
 mod poll;
 mod proofs;
+mod proven;
 mod pruned;
 mod rebuild;
 mod retired;
@@ -184,6 +185,8 @@ pub(crate) enum Verdict {
     NeedsCommits,
     /// Past a bound.
     Full,
+    /// A guardian's or a relay's run that is past the replica's share, and would fit if it were proven (R16).
+    Unproven,
     /// Forged, malformed or from outside the roster.
     Refused,
 }

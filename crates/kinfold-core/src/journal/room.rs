@@ -1,7 +1,8 @@
 //! Which runs a replica has room for, and which saves a device (R16). The sizes are in [shares].
 //!
-//! A thief can give each replica different facts, and a take-over needs them all. So what a replica
-//! takes on a device's word alone is bounded such that it can hold what all the others took too.
+//! A thief can give each replica different facts, and a take-over needs all that the guardians took. So a replica takes
+//! facts on anyone's word only within its *share*. Past that a fact must come from a guardian or be
+//! [proven](super::proven), and the *reserve* for such facts holds every guardian's share.
 //! Each generation has logs of its own, and each recovery bytes of its own, that no earlier seat
 //! can use. The logs of a generation stop counting against later ones once a base is above them.
 //! Deletes have room beyond the quota too, since only they make space come back. So have devices that
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::shares::{Fill, Shares};
 use super::commits::Tenure;
-use super::{Journal, Place};
+use super::{Journal, Place, Verdict};
 use crate::fact::Run;
 use crate::limits::{
     BRANCH_SHARES, BRANCHES_MAX, DELETE_BYTES_MAX, JOURNAL_BRANCHES_MAX, Limits, SEAT_BRANCHES_MAX,
@@ -21,7 +22,7 @@ use crate::limits::{
 };
 use crate::roster::Epoch;
 use crate::rows::Rows;
-use crate::{Lane, Result};
+use crate::{FactId, Lane, Result};
 
 /// The reserve leaves this many branches for the generations to come.
 const BRANCHES_KEPT: usize = 16;
@@ -39,11 +40,11 @@ pub(crate) struct Admission {
     pub writer_bytes: u64,
     /// What all allotments together have left.
     pub allotted_room_bytes: u64,
+    /// What the replica's share has left.
+    pub share_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
-    /// The part of that which facts may use that only receipts wait for.
-    pub owed_bytes: u64,
-    /// The part of that which orphans may use.
+    /// What the node has left for orphans, over all journals.
     pub orphan_bytes: u64,
     /// The size of a recovery's own room for saves.
     pub recovery_bytes: u64,
@@ -63,8 +64,12 @@ pub(crate) struct Admission {
 pub(crate) enum Giver {
     /// A device or a friend. A stolen device has no end of forks, and nothing shows which one a closing waits for.
     Other,
-    /// A guardian or a relay, which took these facts within bounds of its own.
-    Source,
+    /// A guardian, which holds no more than the guardians' shares.
+    Guardian,
+    /// A mailbox, which a thief can fill anew after each wipe.
+    Relay,
+    /// One that only a token has named, which a thief may have written.
+    ForeignRelay,
     /// A relay of the same cell, which may have confirmed them. They are taken beyond every bound, and count
     /// against what phones may give.
     Twin,
@@ -95,6 +100,18 @@ pub(super) struct Offer {
     pub tenure: Tenure,
     pub starts_branch: bool,
     pub is_new_base: bool,
+    /// The first and the last of its facts that are not held.
+    pub first: FactId,
+    pub last: FactId,
+}
+
+/// Where a run goes.
+pub(super) enum Fit {
+    /// With the journal's room once it has taken the run.
+    Within(Room),
+    /// The same if it is past the replica's share.
+    Reserve(Room),
+    Nowhere(Verdict),
 }
 
 /// The last generation in which a seat was a device, and the branches that count against it.
@@ -114,13 +131,13 @@ impl Admission {
         writer_bytes: 0,
         allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
-        owed_bytes: u64::MAX,
+        share_bytes: u64::MAX,
         orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
         spare_bytes: 0,
         base_bytes: STATEMENT_BYTES_MAX as u64,
         disk_bytes: u64::MAX,
-        from: Giver::Source,
+        from: Giver::Guardian,
         owed: false,
     };
 }
@@ -142,50 +159,58 @@ impl Room {
 }
 
 impl Journal {
-    /// The journal's room once it has taken `run`, if that fits.
-    pub(super) fn room_after(
+    pub(super) fn fit(
         &self,
         rows: &mut Rows,
         run: &Run,
         offer: Offer,
         terms: Admission,
-    ) -> Result<Option<Room>> {
+    ) -> Result<Fit> {
         let (room, weight_bytes) = (self.root.room, run.weight_bytes());
         let crowded =
             offer.starts_branch && !self.has_room_for_branch(rows, run.log.seat, Starter::Peer)?;
         if !crowded && weight_bytes <= terms.room_bytes {
-            return Ok(Some(room));
+            return Ok(Fit::Within(room));
         }
-        // A closing that names a base does not name the logs below it.
-        let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
+        let fits_share = !crowded && weight_bytes <= terms.share_bytes;
         let fits_reserve = terms.from != Giver::Other
             && weight_bytes <= terms.reserve_bytes
             && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
+        // A closing that names a base does not name the logs below it.
+        let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
         let is_needed = fits_reserve
-            && ((terms.owed && weight_bytes <= terms.owed_bytes)
-                || may_be_below_awaited
-                || self.is_awaited(rows, run.log, run.first)?);
+            && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?);
+        // Or a device would take the recovery's room for unused, and save what no holder takes.
+        let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
+        let used =
+            room.with_saves(room.save_bytes.saturating_add(used_bytes), terms.recovery_bytes);
+        if is_needed && fits_share {
+            return Ok(Fit::Within(used));
+        }
+        if is_needed && self.is_known_to_be_named(rows, offer, terms.from)? {
+            return Ok(Fit::Reserve(used));
+        }
         let base_bytes = room.base_bytes.saturating_add(self.cost_bytes(weight_bytes));
         let fits_as_base = offer.is_new_base
             && offer.tenure.joined >= room.since
             && base_bytes <= terms.base_bytes;
-        if is_needed
-            || (!crowded && !fits_as_base && self.fits_allotment(rows, run, offer, terms)?)
-        {
-            // Or a device would take the recovery's room for unused, and save what no holder takes.
-            let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
-            let save_bytes = room.save_bytes.saturating_add(used_bytes);
-            return Ok(Some(room.with_saves(save_bytes, terms.recovery_bytes)));
+        if !crowded && !fits_as_base && self.fits_allotment(rows, run, offer, terms)? {
+            return Ok(Fit::Within(used));
         }
         // An orphan may be a save's only copy, and a phone that lacks it has not caught up.
-        if fits_reserve && self.has_base_for(run.log.seat) && weight_bytes <= terms.orphan_bytes {
-            return Ok(Some(room));
+        let takes_orphan = terms.from != Giver::Other
+            && self.has_base_for(run.log.seat)
+            && weight_bytes <= terms.orphan_bytes;
+        if takes_orphan && fits_reserve && fits_share {
+            return Ok(Fit::Within(room));
         }
+        let is_unproven = is_needed || (takes_orphan && !fits_share);
+        let nowhere = Fit::Nowhere(if is_unproven { Verdict::Unproven } else { Verdict::Full });
         if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
-            return Ok(None);
+            return Ok(nowhere);
         }
         if fits_as_base {
-            return Ok(Some(Room { base_bytes, ..room }));
+            return Ok(Fit::Within(Room { base_bytes, ..room }));
         }
         // A delete in the main log is one whose device did not know that the journal was full. It looks
         // like a small put, so those get only a part of the room.
@@ -195,7 +220,18 @@ impl Journal {
             Lane::Main if is_small => terms.spare_bytes / 4,
             _ => 0,
         };
-        Ok(self.room_after_save(weight_bytes, terms.recovery_bytes, spare_bytes))
+        let room = self.room_after_save(weight_bytes, terms.recovery_bytes, spare_bytes);
+        Ok(room.map_or(nowhere, Fit::Within))
+    }
+
+    /// Only the last fact of a run is signed. So one that goes on past a named head is taken whole, or not at all.
+    fn is_known_to_be_named(&self, rows: &mut Rows, offer: Offer, from: Giver) -> Result<bool> {
+        match from {
+            Giver::Guardian | Giver::Twin => Ok(true),
+            Giver::Relay => self.is_proven(rows, offer.first),
+            Giver::ForeignRelay => self.is_proven(rows, offer.last),
+            Giver::Other => Ok(false),
+        }
     }
 
     fn fits_allotment(
@@ -299,7 +335,7 @@ impl Journal {
             || (!stayed(seat) && own.iter().filter(|seat| !stayed(**seat)).count() < LANES))
     }
 
-    /// Whether a source may bring a branch of `seat` that is past its generation's share.
+    /// Whether the reserve has room for a branch of `seat` that is past its generation's share.
     fn has_reserve_for_branch(&self, rows: &mut Rows, seat: u32) -> Result<bool> {
         let Generation { own, earlier, .. } = self.generation_of(rows, seat)?;
         Ok(own.len() + earlier < BRANCHES_MAX - BRANCHES_KEPT

@@ -1,7 +1,7 @@
 //! Taking runs of facts in.
 
 use super::logs::{Lineage, SegmentIndex};
-use super::room::Offer;
+use super::room::{Fit, Offer};
 use super::{Admission, Branch, Giver, Journal, News, Place, Segment, Verdict};
 use crate::fact::Run;
 use crate::limits::{LINEAGE_POSITIONS_MAX, STATEMENT_BYTES_MAX};
@@ -54,10 +54,18 @@ impl Journal {
             return Ok(Verdict::NeedsFacts);
         };
         let is_new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
-        let offer = Offer { tenure, starts_branch: !self.is_tip(after), is_new_base };
-        let beyond_bounds = (terms.from == Giver::Twin).then_some(self.root.room);
-        let Some(room) = self.room_after(rows, &run, offer, terms)?.or(beyond_bounds) else {
-            return Ok(Verdict::Full);
+        let offer = Offer {
+            tenure,
+            starts_branch: !self.is_tip(after),
+            is_new_base,
+            first: ids[0],
+            last: last.fact,
+        };
+        let (room, is_past_share) = match self.fit(rows, &run, offer, terms)? {
+            Fit::Within(room) => (room, false),
+            Fit::Reserve(room) => (room, true),
+            Fit::Nowhere(_) if terms.from == Giver::Twin => (self.root.room, false),
+            Fit::Nowhere(verdict) => return Ok(verdict),
         };
         if run.weight_bytes() > STATEMENT_BYTES_MAX as u64
             || !run.signature.verify(&tenure.key.0, &last.digest(self.id))
@@ -72,6 +80,9 @@ impl Journal {
             if !tenure.includes(base.epoch) || !self.is_whole_base(rows, base, &lineage)? {
                 return Ok(Verdict::Refused);
             }
+        }
+        if is_past_share && self.is_proven(rows, ids[0])? {
+            self.forget_proofs(rows, &ids)?;
         }
         self.root.room = room;
         self.append(rows, run, ids, after, lineage)?;

@@ -35,7 +35,7 @@ struct Stored<'a> {
 /// A branch of which a peer lacks the facts from `next` on.
 struct Lacking {
     /// The lowest goes first.
-    turn: (bool, bool, Lane, usize),
+    turn: (bool, bool, bool, Lane, usize),
     next: Place,
     /// An ancestor of `next` that the peer lacked. Until that is sent, the row is not read again.
     awaits: Option<Place>,
@@ -76,6 +76,7 @@ impl Journal {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
+        let sends_named_first = supply.sends_named_first;
         let lacks = |theirs: &Cut, branch: usize| {
             let Branch { tip, start, .. } = &self.root.branches[branch];
             let next = Place { branch, seq: theirs.get(branch).max(*start) + 1 };
@@ -85,7 +86,13 @@ impl Journal {
                 // What a removed device left unsettled goes last: a peer that is full stops at it.
                 let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
                 // A spare log goes first, since it fits where the rest does not.
-                Lacking { turn: (is_orphan, !tip.log.is_spare(), lane, branch), next, awaits: None }
+                let is_spare = tip.log.is_spare();
+                let is_unnamed = sends_named_first && !is_spare && !self.is_named(next);
+                Lacking {
+                    turn: (is_orphan, is_unnamed, !is_spare, lane, branch),
+                    next,
+                    awaits: None,
+                }
             })
         };
         let branches = 0..self.root.branches.len();
@@ -96,7 +103,7 @@ impl Journal {
                 return Ok(false);
             }
             for at in 0..lacking.len() {
-                let Lacking { turn: (_, _, lane, _), next, ref mut awaits } = lacking[at];
+                let Lacking { turn: (.., lane, _), next, ref mut awaits } = lacking[at];
                 if is_small && lane == Lane::Bulk {
                     return Ok(false);
                 }

@@ -156,6 +156,16 @@ impl Journal {
         Ok(self.root.waiting > 0 && !rows.scan::<()>(&from, &to, 1)?.is_empty())
     }
 
+    /// The first head that a closing waits for, of those with a key `from` this one on.
+    pub(super) fn next_awaited(
+        &self,
+        rows: &mut Rows,
+        from: &RowKey,
+    ) -> Result<Option<(RowKey, Head)>> {
+        let next = rows.scan::<Awaited>(from, &self.key(Table::Waiting).end(), 1)?.pop();
+        Ok(next.map(|(key, (.., head))| (key, head)))
+    }
+
     /// A quorum of the closings behind epoch `number` whose heads are all held, if there is one.
     /// Every fact that was acknowledged before that epoch is below those heads.
     pub fn take_over(&self, rows: &mut Rows, number: u64) -> Result<Option<Vec<Statement>>> {

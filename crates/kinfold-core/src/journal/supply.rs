@@ -32,6 +32,8 @@ pub(crate) struct Supply {
     pub has_stalled: bool,
     /// Whether bodies that are in objects go as their places. Only a twin takes those.
     pub sends_places: bool,
+    /// Whether the facts that no guardian has named go last.
+    pub sends_named_first: bool,
     reads: VecDeque<Arc<Read>>,
 }
 

@@ -7,13 +7,18 @@ mod closing;
 mod holds;
 mod trails;
 
-use super::{Cut, Journal};
+use super::{Cut, Journal, Place};
 use crate::roster::Epoch;
 use crate::rows::Rows;
 use crate::statement::{Body, Statement};
 use crate::{Head, Result};
 
 impl Journal {
+    /// Whether the fact at `place` is settled, or a current guardian has named it.
+    pub(super) fn is_named(&self, place: Place) -> bool {
+        self.root.settled.has(place) || self.root.covers.iter().any(|cover| cover.has(place))
+    }
+
     /// The held facts that `statement` counts for. `epoch` is the one in which it was given.
     pub(super) fn vouched(
         &self,

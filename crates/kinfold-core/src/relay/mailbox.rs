@@ -125,10 +125,10 @@ fn is_ignored(message: &Message) -> bool {
 
 /// Whether it is taken or refused together with its neighbours, in one piece of work.
 fn is_for_intake(message: &Message) -> bool {
-    use Message::{Ask, Filled, Full, Had, Outdated, Pass, Warning};
+    use Message::{Ask, Filled, Full, Had, Outdated, Pass, Trace, Warning};
     !matches!(
         message,
-        Ask(_) | Outdated(_) | Had(_) | Filled(_) | Warning(_) | Pass(_) | Full { .. }
+        Ask(_) | Outdated(_) | Had(_) | Filled(_) | Warning(_) | Pass(_) | Trace(_) | Full { .. }
     )
 }
 
@@ -179,6 +179,7 @@ impl Mailbox {
                     }
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
+                    Message::Trace(heads) => mailbox.on_trace(replica, caller, &heads)?,
                     Message::Had(had) => mailbox.on_had(replica, caller, had)?,
                     // An old relay may take further saves, of which no guardian can speak yet.
                     Message::Filled(_) if caller.relay.awaits_imports() => {}
@@ -341,10 +342,11 @@ impl Mailbox {
             caller.send_full(self.id, false);
         }
         self.mark_if_awaited(journal, caller);
+        let is_overfilled = journal.fill(&relay.limits).is_overfilled();
         answer(
             (journal, rows),
             (&ask, access),
-            (Chunks::All, caller.takes_backlog),
+            (Chunks::All, caller.takes_backlog, is_overfilled),
             caller.session,
             caller.counters,
         )?;
@@ -405,6 +407,21 @@ impl Mailbox {
             self.await_commit();
         }
         Ok((gaps, is_member))
+    }
+
+    fn on_trace(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        caller: &mut Caller,
+        heads: &[Head],
+    ) -> Result<()> {
+        let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
+        if is_member && !caller.session.is_crowded() {
+            for step in journal.trail(rows, heads)? {
+                caller.session.send(self.id, &Message::Step(step));
+            }
+        }
+        Ok(())
     }
 
     fn on_outdated(

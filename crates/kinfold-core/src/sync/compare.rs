@@ -34,11 +34,12 @@ pub(crate) fn describe(
 }
 
 /// Answers `ask`, or begins to. `wanted` are the chunks that this node's own link allows, and
-/// `takes_backlog` says whether the asker may go on to give one.
+/// `takes_backlog` says whether the asker may go on to give one. If the journal `is_overfilled`, the asker may
+/// have room only for what guardians have named.
 pub(crate) fn answer(
     (journal, rows): (&Journal, &mut Rows),
     (ask, access): (&Ask, Access),
-    (wanted, takes_backlog): (Chunks, bool),
+    (wanted, takes_backlog, is_overfilled): (Chunks, bool, bool),
     session: &mut Session,
     counters: &mut Counters,
 ) -> Result<()> {
@@ -93,7 +94,8 @@ pub(crate) fn answer(
         true => older_sums(journal, rows, detail.shelves)?,
         false => Vec::new(),
     };
-    let transfer = Transfer::new(detail.chain, slots, facts, chunks);
+    let mut transfer = Transfer::new(detail.chain, slots, facts, chunks);
+    transfer.supply.sends_named_first = is_overfilled;
     let transfer = transfer.with_key_shares(journal, session.peer, detail.shelves);
     let transfer = transfer.awaiting(Awaited::at(journal, session.peer)).answering(Answer {
         lacks,

@@ -33,8 +33,8 @@ pub(crate) struct PhoneTerms<'a> {
     pub identity: Option<IdentityId>,
     /// The most access that it gives to anyone.
     pub access_max: Access,
-    /// Whether the peer is a relay, which took its facts within bounds of its own.
-    pub is_from_relay: bool,
+    /// What the peer is, if it is a relay.
+    pub relay: Option<Giver>,
     /// Whether it is catching up, and has to take back all that it held (R14).
     pub is_behind: bool,
     /// By lane: whether its disk has room for such facts.
@@ -55,6 +55,8 @@ pub(crate) struct Taken {
     pub is_short_of_room: bool,
     /// That cost more than orphans which stay on the device or friend that has offered them.
     pub lacks_needed_room: bool,
+    /// A mailbox's run was dropped that may fit once it is proven.
+    pub lacks_proof: bool,
     /// All that follows would be dropped too.
     pub is_full: bool,
     /// A run was forged.
@@ -73,6 +75,7 @@ impl Taken {
             Verdict::Known => {}
             Verdict::NeedsFacts | Verdict::NeedsCommits => self.has_missed = true,
             Verdict::Full => (self.is_short_of_room, self.is_full) = (true, true),
+            Verdict::Unproven => self.is_short_of_room = true,
             Verdict::Refused => self.refused += 1,
         }
     }
@@ -80,12 +83,13 @@ impl Taken {
 
 impl Intake<'_> {
     pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
-        let (mut taken, mut has_known_run) = (Taken::default(), false);
+        let (mut taken, mut has_known_run, mut is_past_share) = (Taken::default(), false, false);
         for message in goods {
             // A base has all that can be acknowledged of the seats before it.
             let is_orphan =
                 matches!(&message, Message::Run(it) if self.journal.has_base_for(it.log.seat));
-            let is_needed = !is_orphan || self.is_from_source();
+            // What follows an unproven run is judged at the end of the answer, when it is known what can be proven.
+            let is_needed = !is_past_share && (!is_orphan || self.giver() != Giver::Other);
 
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
@@ -113,9 +117,13 @@ impl Intake<'_> {
                     taken.has_stored_facts |= verdict == Verdict::Stored;
                     has_known_run |= verdict == Verdict::Known;
                     taken.is_forged |= verdict == Verdict::Refused;
+                    is_past_share |= verdict == Verdict::Unproven;
+                    taken.lacks_proof |=
+                        is_past_share && self.phone.is_some_and(|it| it.relay.is_some());
                     // Later runs may still be ones that the reserve is for.
                     let (root, epoch) = (&self.journal.root, &self.journal.epoch);
                     let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
+                    taken.is_full |= verdict == Verdict::Unproven && is_orphan && !hopes;
                     if verdict == Verdict::Full && hopes && !ends_gift {
                         taken.is_short_of_room = true;
                         taken.lacks_needed_room |= is_needed;
@@ -195,11 +203,12 @@ impl Intake<'_> {
             _ => self.quota,
         };
         let terms = quota.fact_terms(self.journal, self.rows);
-        let terms = Admission {
-            from: if self.is_from_source() { Giver::Source } else { Giver::Other },
-            owed: self.phone.is_some_and(|it| it.is_behind) || self.is_vouched_for(&run),
-            ..terms
+        // Receipts alone get a relay no further than its share.
+        let owed = match self.phone {
+            Some(phone) => phone.is_behind || self.is_vouched_for(&run),
+            None => run.weight_bytes() <= terms.share_bytes && self.is_vouched_for(&run),
         };
+        let terms = Admission { from: self.giver(), owed, ..terms };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
     }
@@ -212,8 +221,12 @@ impl Intake<'_> {
             && run.weight_bytes() > self.quota.fact_terms(self.journal, self.rows).disk_bytes
     }
 
-    fn is_from_source(&self) -> bool {
-        self.phone.is_some_and(|it| it.is_from_relay) || is_source(self.journal, self.peer)
+    fn giver(&self) -> Giver {
+        match self.phone {
+            Some(PhoneTerms { relay: Some(relay), .. }) => relay,
+            _ if is_source(self.journal, self.peer) => Giver::Guardian,
+            _ => Giver::Other,
+        }
     }
 
     /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that
@@ -271,7 +284,7 @@ pub(crate) fn is_source(journal: &Journal, phone: PeerKey) -> bool {
     guardians.any(|seat| seat.phone() == phone)
 }
 
-fn receipt_heads(statement: &Statement) -> &[Head] {
+pub(crate) fn receipt_heads(statement: &Statement) -> &[Head] {
     match &statement.body {
         Body::Receipt { heads, .. } => heads,
         _ => &[],

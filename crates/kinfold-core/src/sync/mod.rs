@@ -27,7 +27,7 @@ pub(crate) use self::chunks::{
 };
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
-pub(crate) use self::intake::{Intake, PhoneTerms, Taken, is_source};
+pub(crate) use self::intake::{Intake, PhoneTerms, Taken, is_source, receipt_heads};
 pub(crate) use self::news::Push;
 pub(crate) use self::order::{Arrivals, Awaited};
 pub(crate) use self::positions::Positions;

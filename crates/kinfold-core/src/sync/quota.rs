@@ -10,8 +10,8 @@
 //! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 //!
-//! A relay must pass on all that closings name, so it has a phone's reserve for those facts. Any others stop at one
-//! source's worth, or at three in a cell, whose relays hold what a thief has given each of them.
+//! What a replica takes of a journal on anyone's word is its *share*. Its *reserve* holds the shares of all guardians
+//! and of a cell. A relay has the same reserve, since it must pass on all that closings name.
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
@@ -27,7 +27,7 @@ use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
-/// How many quotas a relay keeps for the rows of each source's facts of one journal, besides one base.
+/// How many quotas a relay's share has, besides one base. It is three times that in a cell.
 const RELAY_QUOTAS: u64 = 12;
 /// More than a new device seat takes, which is the largest of the proposals that must not be kept out.
 const SMALL_PROPOSAL_BYTES_MAX: usize = 1 << 10;
@@ -100,12 +100,7 @@ impl<'a> Quota<'a> {
         let heads = (journal.root.branches.len() + 1) * (HOLDERS_MAX + 2);
         let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
         let base_bytes = base_bytes.min(STATEMENT_BYTES_MAX as u64);
-        // The reserve holds all that each source may have taken on a device's word, and its orphans.
         let spare_bytes = shares.spare_bytes();
-        let own_bytes = base_bytes + spare_bytes;
-        let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
-            .saturating_mul(journal.root.room.recoveries)
-            .saturating_add(own_bytes);
         // All that a device may sign: a quota of saves, its deletes, and what a recovery adds.
         let seat_bytes = (quota_bytes.saturating_add(spare_bytes))
             .saturating_add(if journal.root.room.recoveries > 0 { recovery_bytes } else { 0 });
@@ -113,27 +108,29 @@ impl<'a> Quota<'a> {
         let further = journal.further_writers(|_| true, None);
         let allotted_bytes =
             seat_bytes.saturating_mul(seats).saturating_add(quota_bytes.saturating_mul(further));
-        let allotted_row_bytes = (quota_bytes.saturating_mul((seats + further) * ROW_QUOTAS))
-            .min(weight_bytes.saturating_mul(DEVICES_MAX as u64));
-        let orphans_bytes = if journal.epoch.removal > 0 { quota_bytes } else { 0 };
-        let all = |shared_bytes: u64, allotted_bytes: u64| {
-            let bytes = shared_bytes.saturating_add(orphans_bytes).max(allotted_bytes);
-            bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64)
+        let allotted_row_bytes = quota_bytes.saturating_mul((seats + further) * ROW_QUOTAS);
+        // The largest share, and what each replica may take beyond it in the rooms for bases, deletes and recoveries.
+        let share_bytes = weight_bytes.saturating_mul(DEVICES_MAX as u64);
+        let own_bytes = base_bytes + spare_bytes;
+        let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
+            .saturating_mul(journal.root.room.recoveries)
+            .saturating_add(own_bytes);
+        let reserve = |beyond_bytes| {
+            share_bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64)
         };
+        let word_bytes = self.fitting_share(journal, share_bytes);
+        let word_bytes = left(word_bytes, word_bytes);
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
         let chain_bytes_max = limits.chain_bytes_max.saturating_mul(self.copies());
         let relay_left = |sources| self.relay_left(journal, rows, sources, chain_bytes_max);
         let disk_bytes = disk_bytes.min(relay_left(SOURCES_MAX as u64));
-        let reserve = |parts: u64| {
-            left(
-                all(weight_bytes, allotted_bytes.min(allotted_row_bytes)) / parts,
-                (all(quota_bytes, allotted_row_bytes / ROW_QUOTAS) / parts)
-                    .saturating_mul(ROW_QUOTAS),
-            )
-        };
+        // With a small quota, the room for a base would be most of it.
+        let most_bytes = share_bytes.saturating_mul(CELL_RELAYS as u64 * self.copies());
+        let relay_share_bytes = relay_left(self.copies()).min(left(most_bytes, u64::MAX));
+        let is_phone = self.keeper == Keeper::Phone;
         // No agreement needs orphans, so they leave room for all that one does, and for other journals.
-        let orphan_bytes = reserve(2).min(self.total_left(rows, limits.total_bytes_max / 4 * 3));
+        let orphan_bytes = self.total_left(rows, limits.total_bytes_max / 4 * 3);
         Admission {
             room_bytes: left(
                 weight_bytes.saturating_add(orphaned_bytes),
@@ -143,10 +140,15 @@ impl<'a> Quota<'a> {
             allotment_bytes: weight_bytes,
             writer_bytes: quota_bytes,
             allotted_room_bytes: left(allotted_bytes, allotted_row_bytes)
+                .min(word_bytes)
                 .min(total_room_bytes.min(disk_bytes)),
-            reserve_bytes: reserve(1).min(disk_bytes),
-            owed_bytes: relay_left(self.copies()),
-            orphan_bytes: if self.keeper == Keeper::Phone { orphan_bytes } else { 0 },
+            share_bytes: if is_phone { word_bytes } else { relay_share_bytes },
+            reserve_bytes: left(
+                reserve(beyond_bytes),
+                reserve(beyond_bytes.saturating_mul(ROW_QUOTAS)),
+            )
+            .min(disk_bytes),
+            orphan_bytes: if is_phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
             base_bytes,
@@ -154,6 +156,18 @@ impl<'a> Quota<'a> {
             from: Giver::Other,
             owed: false,
         }
+    }
+
+    /// `share_bytes`, or less on a phone of which all guardians' shares would take more than half. That always leaves
+    /// room for a quota of the smallest facts, and for the orphans that have left the quota.
+    fn fitting_share(&self, journal: &Journal, share_bytes: u64) -> u64 {
+        if self.keeper != Keeper::Phone {
+            return share_bytes;
+        }
+        let guardians = journal.epoch.circle.guardians.len().max(1) as u64;
+        let fitting_bytes = (self.limits.total_bytes_max / 2 / guardians).max(share_bytes / 2);
+        let orphaned_bytes = journal.root.bytes - journal.used_bytes(self.limits);
+        share_bytes.min(fitting_bytes.saturating_add(orphaned_bytes))
     }
 
     pub fn total_room_bytes(&self, rows: &Rows) -> u64 {

@@ -295,7 +295,11 @@ impl Transfer {
             Goal::next((journal, rows), (theirs, allowed), *awaited)
         };
         let (mut is_done, mut end) = (true, end);
-        if !is_first && let Some(Goal { chunks: Some(first), .. }) = goal(rows, theirs)? {
+        // A goal may be one for which the peer has no room.
+        if !is_first
+            && !supply.sends_named_first
+            && let Some(Goal { chunks: Some(first), .. }) = goal(rows, theirs)?
+        {
             is_done = journal.write_runs(
                 (rows, supply),
                 theirs,

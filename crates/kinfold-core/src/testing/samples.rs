@@ -139,6 +139,8 @@ pub fn each_message() -> Vec<Message> {
         Message::Dropping,
         Message::Had(crate::wire::Had { seen: STAMP, chain: 3, heads: vec![HEAD] }),
         Message::Rejected(Serial(300)),
+        Message::Trace(vec![HEAD]),
+        Message::Step(run()),
     ]
 }
 

@@ -8,6 +8,7 @@ use crate::statement::Stance;
 
 const GUARDIANS: usize = 5;
 const FROM_DEVICE: Admission = Admission { from: Giver::Other, ..Admission::UNLIMITED };
+const FROM_RELAY: Admission = Admission { from: Giver::Relay, ..Admission::UNLIMITED };
 
 /// Honest guardians and then relays, and the one device that is in use.
 struct Holders {
@@ -31,24 +32,24 @@ fn a_thief_who_gives_each_replica_other_logs_from_seat_after_seat_cannot_block_a
     }
 }
 
-/// While honest closings wait for facts, a replica must take from a relay whatever may lead to them.
+/// While honest closings wait for facts, a relay offers forks that may lead to them.
 #[test]
-#[should_panic(expected = "cannot close epoch")]
-fn known_issue_a_thief_and_a_bad_relay_cannot_block_a_recovery() {
-    let mut holders = Holders::new(3);
-    (0..3).for_each(|index| _ = holders.start_log(index, FROM_DEVICE));
-    holders.rotate_apart();
-    for index in 0..3 {
-        while holders.start_log(index, Admission::UNLIMITED) == Verdict::Stored {}
+fn a_thief_and_a_bad_relay_cannot_block_a_recovery() {
+    for facts in [1, 3] {
+        let mut holders = Holders::new(3);
+        (0..3).for_each(|index| _ = holders.start_log_of(9, index, FROM_DEVICE));
+        holders.rotate_apart();
+        for index in 0..3 {
+            while holders.start_log_of(facts, index, FROM_RELAY) == Verdict::Stored {}
+        }
+        holders.spread_through_a_mailbox();
+        holders.recover(Admission::UNLIMITED);
     }
-    holders.spread();
-    holders.recover(Admission::UNLIMITED);
 }
 
-/// Each wipe of a mailbox lets the thief fill it anew, and it passes all that on while closings wait.
+/// Each wipe of a mailbox lets the thief fill it anew, and it offers all that while closings wait.
 #[test]
-#[should_panic(expected = "cannot close epoch")]
-fn known_issue_a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery() {
+fn a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery() {
     let mut holders = Holders::new(3);
     (0..3).for_each(|index| _ = holders.start_log(index, FROM_DEVICE));
     holders.rotate_apart();
@@ -56,9 +57,80 @@ fn known_issue_a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block
         holders.replicas.push(holders.people.replica());
         while holders.start_log(3, FROM_DEVICE) == Verdict::Stored {}
         let mut mailbox = holders.replicas.remove(3);
-        holders.replicas.iter_mut().for_each(|guardian| guardian.pull(&mut mailbox));
+        holders.replicas.iter_mut().for_each(|guardian| guardian.pull_proven(&mut mailbox));
     }
-    holders.spread();
+    holders.spread_through_a_mailbox();
+    holders.recover(Admission::UNLIMITED);
+}
+
+#[test]
+fn a_step_proves_nothing_unless_it_ends_with_a_proven_head() {
+    let (people, mut holders) = (People::new(1), Holders::new(1));
+    let (first, below) = people.run(1, None, &[], &[1, 2]);
+    let (second, named) = people.run(0, None, &[below], &[3, 4]);
+    let Replica { rows, journal, .. } = &mut holders.replicas[0];
+    journal.prove_named(rows, &[named]).unwrap();
+    let (longer, other) =
+        (people.run(0, None, &[below], &[3, 4, 5]).0, people.run(0, None, &[], &[3, 4]).0);
+    let moved = Run { first: 2, previous: named.fact, ..second.clone() };
+    for step in [&first, &longer, &other, &moved] {
+        journal.take_step(rows, step).unwrap();
+        assert_eq!(journal.untraced(rows, &[]).unwrap(), [named]);
+    }
+    for (step, left) in [(second, &[below][..]), (first, &[])] {
+        journal.take_step(rows, &step).unwrap();
+        assert_eq!(journal.untraced(rows, &[]).unwrap(), left);
+    }
+}
+
+#[test]
+#[should_panic(expected = "cannot close epoch")]
+fn known_issue_a_bad_relay_that_gives_a_tail_with_each_named_fact_cannot_block_a_recovery() {
+    recover_after_tails(Giver::Relay);
+}
+
+#[test]
+fn a_relay_that_only_a_token_names_gets_no_tail_into_the_reserve() {
+    recover_after_tails(Giver::ForeignRelay);
+}
+
+/// The thief also signs each fact of a named fork with a further one after it, which a relay gives along.
+fn recover_after_tails(from: Giver) {
+    let mut holders = Holders::new(3);
+    let mut tailed = [const { Vec::new() }; 3];
+    for (index, tailed) in tailed.iter_mut().enumerate() {
+        let mut last = None;
+        for _ in 0..HEADS_MAX / 2 {
+            let (run, head) = holders.people.run(0, last, &[], &[index as u8]);
+            tailed.push(holders.people.run(0, last.replace(head), &[], &[index as u8, 9]).0);
+            assert_eq!(holders.replicas[index].take(&run, FROM_DEVICE), Verdict::Stored);
+        }
+    }
+    holders.rotate_apart();
+    let mut mailbox = holders.mailbox();
+    for guardian in &mut holders.replicas {
+        guardian.trace(&mut mailbox);
+        tailed
+            .iter()
+            .flatten()
+            .for_each(|run| _ = guardian.take(run, Admission { from, ..FROM_RELAY }));
+    }
+    holders.spread_through_a_mailbox();
+    holders.recover(Admission::UNLIMITED);
+}
+
+#[test]
+fn a_recovery_follows_eight_thefts_in_a_row_with_no_base_between() {
+    let mut holders = Holders::new(GUARDIANS + 2);
+    for _ in 0..8 {
+        for _ in 0..2 {
+            holders.change_seat();
+            for index in 0..holders.replicas.len() {
+                while holders.start_log(index, FROM_DEVICE) == Verdict::Stored {}
+            }
+        }
+        holders.commit_recovery();
+    }
     holders.recover(Admission::UNLIMITED);
 }
 
@@ -149,6 +221,19 @@ impl Holders {
         self.replicas[replica].take(&run, terms)
     }
 
+    /// The same for the first device, with this many `facts`, each in a run of its own.
+    fn start_log_of(&mut self, facts: u8, replica: usize, terms: Admission) -> Verdict {
+        let mut verdict = self.start_log(replica, terms);
+        let mut last = self.replicas[replica].journal.root.branches.last().map(|it| it.tip);
+        for body in 1..facts {
+            if verdict == Verdict::Stored {
+                let (run, head) = self.people.run(0, last, &[], &[body]);
+                (verdict, last) = (self.replicas[replica].take(&run, terms), Some(head));
+            }
+        }
+        verdict
+    }
+
     fn base(&mut self, body: Vec<u8>) -> Run {
         let Replica { rows, journal, .. } = &mut self.replicas[0];
         let epoch = journal.epoch.number;
@@ -184,12 +269,35 @@ impl Holders {
     }
 
     fn spread(&mut self) {
-        // The relays go first, while the closings still wait and would let their forks in.
+        // The relays go first, while the closings still wait.
         for from in (0..self.replicas.len()).rev() {
             let mut sender = self.replicas.remove(from);
-            self.replicas.iter_mut().for_each(|replica| replica.pull(&mut sender));
+            for (index, replica) in self.replicas.iter_mut().enumerate() {
+                match (from, index) {
+                    (..GUARDIANS, _) => replica.pull(&mut sender),
+                    (_, ..GUARDIANS) => replica.pull_proven(&mut sender),
+                    _ => replica.pull_on(FROM_DEVICE, &mut sender),
+                }
+            }
             self.replicas.insert(from, sender);
         }
+    }
+
+    /// An honest mailbox to which each guardian has given all that it holds.
+    fn mailbox(&mut self) -> Replica {
+        let mut mailbox = self.people.replica();
+        let Replica { rows, journal, .. } = &mut self.replicas[0];
+        for number in 1..journal.root.chain {
+            let commit = journal.beginning(rows, number).unwrap();
+            mailbox.journal.offer_beginning(&mut mailbox.rows, number, &commit, || 1).unwrap();
+        }
+        self.replicas.iter_mut().for_each(|guardian| mailbox.pull(guardian));
+        mailbox
+    }
+
+    fn spread_through_a_mailbox(&mut self) {
+        let mut mailbox = self.mailbox();
+        self.replicas.iter_mut().for_each(|guardian| guardian.pull_proven(&mut mailbox));
     }
 
     fn change_seat(&mut self) {
@@ -207,15 +315,18 @@ impl Holders {
         self.secret = next;
     }
 
-    /// Recovers to a new device, and requires every replica to take its base and a second log.
-    fn recover(&mut self, terms: Admission) {
+    fn commit_recovery(&mut self) {
         let epoch = self.epoch();
         self.secret = self.new_secret();
         let request = self.people.request(&epoch, &self.secret);
         let stance = Stance { requests: vec![(request.clone(), Some(true))], ..Stance::default() };
         self.tell(&self.people.say(DEVICES, 0, epoch.number + 1, Body::Stance(stance)));
         self.commit(&Proposal { prior: epoch.state, motion: Motion::Recover(request) });
+    }
 
+    /// Recovers to a new device, and requires every replica to take its base and a second log.
+    fn recover(&mut self, terms: Admission) {
+        self.commit_recovery();
         let (base, save) = (self.base(Vec::new()), self.first_fact(vec![1], Vec::new(), None));
         for replica in &mut self.replicas {
             assert_eq!(replica.take(&base, terms), Verdict::Stored);
@@ -225,12 +336,33 @@ impl Holders {
 }
 
 impl Replica {
-    fn pull(&mut self, from: &mut Replica) {
+    fn pull(&mut self, guardian: &mut Replica) {
+        self.pull_on(Admission::UNLIMITED, guardian);
+    }
+
+    fn pull_proven(&mut self, mailbox: &mut Replica) {
+        self.trace(mailbox);
+        self.pull_on(FROM_RELAY, mailbox);
+    }
+
+    fn trace(&mut self, mailbox: &mut Replica) {
+        let (Self { rows, journal, .. }, mut asked) = (self, Vec::new());
+        journal.prove_named(rows, &[]).unwrap();
+        while let heads = journal.untraced(rows, &[]).unwrap()
+            && heads != asked
+        {
+            let trail = mailbox.journal.trail(&mut mailbox.rows, &heads).unwrap();
+            trail.iter().for_each(|step| journal.take_step(rows, step).unwrap());
+            asked = heads;
+        }
+    }
+
+    fn pull_on(&mut self, terms: Admission, from: &mut Replica) {
         let (mut theirs, tips) = (Cut::default(), self.journal.tips());
         let shared = from.journal.branches().filter(|(_, b)| tips.binary_search(&b.tip).is_ok());
         shared.for_each(|(tip, _)| _ = theirs.raise(tip));
         for run in super::runs_for(&from.journal, &mut from.rows, &mut theirs) {
-            self.run(&run);
+            self.take(&run, terms);
         }
     }
 }

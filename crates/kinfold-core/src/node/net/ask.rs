@@ -152,10 +152,19 @@ impl Net {
             open.has = None;
             return Ok(());
         }
+        let traces = self.begin_tracing(env, journal, link, done)?;
         let Some(State::Fetching(question)) = self.end_question(env, id, link) else {
             return Ok(());
         };
         self.check_commits_had(env, journal, link, done.chain)?;
+        if let Some(channel) = self.channel(id, link).filter(|_| traces) {
+            // The facts that it has not come to may be forks.
+            channel.effort.is_exact = true;
+            channel.effort.wants_closed = question.chunks == Chunks::Closed;
+            channel.effort.shelves = question.shelves;
+            channel.doubt();
+            return Ok(());
+        }
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
         let mut lacking = journal.not_held(&mut env.rows, has)?;
         // This phone's own want of room is reported once, and not for each peer. An orphan that did
@@ -257,7 +266,7 @@ impl Net {
             state.retry_ms = now_ms + wait_ms + env.rng.below(wait_ms);
         }
         (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
-        channel.effort.gave = None;
+        (channel.effort.gave, channel.effort.traced) = (None, None);
         channel.doubt();
     }
 
@@ -283,6 +292,7 @@ impl Net {
     ) -> Result<()> {
         self.give_refused(env, journal, link)?;
         self.give_parting_word(env, journal, link)?;
+        let is_check = is_check || self.trace(env, journal, link)?;
         let (id, now_ms, chunks) =
             (journal.id, env.now.monotonic_ms, self.chunks_to_ask(env, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
@@ -327,6 +337,7 @@ impl Net {
                 has_stored: false,
                 has_missed: false,
                 is_full: false,
+                lacks_proof: false,
             }));
         }
         if state.asked == 0 {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::pace::Contest;
+use super::tracing::Tracing;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section, Slot};
 use crate::sync::Reader;
@@ -142,6 +143,7 @@ pub(in crate::node) struct Question {
     pub has_stored: bool,
     pub has_missed: bool,
     pub is_full: bool,
+    pub lacks_proof: bool,
 }
 
 /// What has been tried since the two last held the same, so that nothing is tried for ever.
@@ -158,6 +160,9 @@ pub(in crate::node) struct Effort {
     pub recent: Recent,
     /// What both held when the shelves were last gone through to the end.
     pub shelved: Option<Hash>,
+    /// The next questions go with requests for trails, and what both held when those last began.
+    pub tracing: Option<Tracing>,
+    pub traced: Option<(Digest, Digest)>,
     /// What both held when this phone last gave.
     pub gave: Option<(Digest, Digest)>,
     /// What this phone held when it last gave saves, and statements, ahead of an answer's end.

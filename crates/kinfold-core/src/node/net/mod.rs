@@ -29,6 +29,7 @@ mod search;
 mod serve;
 mod sparing;
 mod stamps;
+mod tracing;
 mod uploads;
 mod versions;
 mod waits;

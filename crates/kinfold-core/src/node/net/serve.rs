@@ -3,7 +3,7 @@
 use super::Net;
 use super::channel::{Brought, Channel};
 use super::chunks::unmet_floor_bytes;
-use crate::journal::Journal;
+use crate::journal::{Giver, Journal};
 use crate::node::Env;
 use crate::node::env::timers::Timer;
 use crate::rows::Dirty;
@@ -36,7 +36,7 @@ impl Net {
         answer(
             (journal, &mut env.rows),
             (ask, access),
-            (chunks, takes_backlog),
+            (chunks, takes_backlog, journal.fill(&env.config.limits).is_overfilled()),
             session,
             counters,
         )?;
@@ -76,13 +76,15 @@ impl Net {
         let (id, now_ms, dirty) = (journal.id, env.now.monotonic_ms, env.rows.dirty);
         let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
         let (record, access_max) = (env.vault.record(id)?, self.access_max(env, id));
-        // A thief can write an invitation to a holder, and name a relay of its own there.
-        let is_from_relay = self.is_own_relay(env, peer)
-            || (env.own_journal() == Some(id) && self.is_relay_of(env, id, peer));
-        let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
         let is_phone = !self.is_relay_of(env, id, peer);
+        let is_chosen =
+            self.is_own_relay(env, peer) || (env.own_journal() == Some(id) && !is_phone);
+        let relay =
+            is_chosen.then_some(Giver::Relay).or((!is_phone).then_some(Giver::ForeignRelay));
+        let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
         let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(env, journal, lane));
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
+        let traced = self.channel(id, link).and_then(|it| it.effort.traced);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let intake = Intake {
             journal,
@@ -95,7 +97,7 @@ impl Net {
             phone: Some(PhoneTerms {
                 identity: record.identity,
                 access_max,
-                is_from_relay,
+                relay,
                 takes_lane: floors.map(|floor| floor.is_none()),
                 is_behind: record.is_behind(),
                 forgot: &|statement: &Statement| record.forgot(statement),
@@ -117,7 +119,9 @@ impl Net {
             if is_disk_full && is_phone {
                 state.session.send(id, &Message::DiskFull);
             }
-            state.session.send(id, &Message::Full { is_final: taken.is_full });
+            // The rest of the answer waits for the trails, unless those have been tried.
+            let traces = taken.lacks_proof && traced.is_none_or(|(own, _)| own != journal.digest());
+            state.session.send(id, &Message::Full { is_final: taken.is_full || traces });
             let evidence = &mut self.topics.entry(id).or_default().evidence;
             evidence.is_full |= taken.lacks_needed_room;
             evidence.is_disk_full |= is_disk_full;
@@ -142,8 +146,11 @@ impl Net {
                     *latest = version.max(*latest);
                 }
                 question.is_full |= taken.is_short_of_room;
+                question.lacks_proof |= taken.lacks_proof;
                 self.fetched_ms = if taken.has_stored_facts { now_ms } else { self.fetched_ms };
-            } else if (taken.has_missed || is_parked) && channel.reader.access == Access::Full {
+            } else if (taken.has_missed || taken.lacks_proof || is_parked)
+                && channel.reader.access == Access::Full
+            {
                 channel.doubt();
             } else if taken.has_missed {
                 self.links
@@ -189,7 +196,13 @@ impl Net {
     /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
     /// waits. What was fetched waits only until the next beat, or wakes that end in a kill would all
     /// fetch the same.
-    fn delay_sync(&mut self, env: &mut Env, journal: &Journal, before: Dirty, was_fetched: bool) {
+    pub(super) fn delay_sync(
+        &mut self,
+        env: &mut Env,
+        journal: &Journal,
+        before: Dirty,
+        was_fetched: bool,
+    ) {
         if before < Dirty::Yes && env.rows.dirty > before && !journal.root.halted {
             env.rows.dirty = Dirty::Hearsay;
         }

@@ -288,7 +288,7 @@ fn is_slow(message: &Message) -> bool {
     let is_step =
         |statement: &Statement| [Kind::Closing, Kind::Proposal].contains(&statement.slot().kind);
     match message {
-        Message::Commit(..) | Message::Seek(_) => true,
+        Message::Commit(..) | Message::Seek(_) | Message::Trace(_) => true,
         Message::Statement(statement) => is_step(statement),
         Message::Run(run) => run.log.lane == Lane::Bulk,
         _ => false,

@@ -35,6 +35,7 @@ fn bound(message: &Message) -> Option<(u8, usize)> {
         Message::Filled(_) => (6, FRAME_REPEATS_MAX),
         Message::Pass(_) => (7, FRAME_REPEATS_MAX),
         Message::Warning(_) => (8, FRAME_REPEATS_MAX),
+        Message::Trace(_) => (9, 1),
         _ => return None,
     })
 }

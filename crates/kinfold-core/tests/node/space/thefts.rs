@@ -1,5 +1,6 @@
 //! A thief with eight phones gives each guardian and mailbox another fill, and the owner still recovers (R16).
 
+use kinfold_core::crypto::Rng;
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;
 
@@ -17,6 +18,8 @@ struct Theft {
     /// The thief's phones before their first fill.
     snapshots: [Snapshot; THIEF.len()],
     fills: u8,
+    /// What each fill must leave on those that get it.
+    fill_bytes_min: u64,
 }
 
 #[test]
@@ -43,6 +46,127 @@ fn a_recovery_passes_through_a_cell_though_each_guardian_has_another_fill() {
     theft.recover(&GUARDIANS);
 }
 
+#[test]
+fn a_mailbox_that_is_filled_anew_after_each_wipe_takes_no_room_from_a_recovery() {
+    let mut theft = Theft::with_relays(1);
+    GUARDIANS[..3].chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    // The guardians meet in a mailbox that is too small for their facts.
+    let recovery = theft.world.recover(NEW, &GUARDIANS[..3]);
+    theft.world.peers[PHONES].config.limits.total_bytes_max = QUOTA_BYTES;
+    theft.world.restart(PHONES);
+    pass_days(&mut theft.world, 0, &[NEW, 2, 3, 4]);
+    assert!(matches!(theft.world.operation(NEW, recovery), OperationState::Committed(_)));
+    theft.world.peers[PHONES].config.limits = theft.world.peers[2].config.limits.clone();
+    for _ in 0..limits::SOURCES_MAX {
+        theft.wipe_mailboxes();
+        theft.fill_mailboxes();
+        theft.world.wake(&[2, NEW]);
+    }
+    assert!(theft.world.counters(NEW).held_bytes < 20 * QUOTA_BYTES);
+    theft.finish(recovery, &GUARDIANS[..3]);
+}
+
+#[test]
+fn a_recovery_passes_through_a_home_that_is_not_among_the_guardians_own_relays() {
+    let mut theft = Theft::with_relays(1);
+    GUARDIANS.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    for guardian in GUARDIANS {
+        theft.world.peers[guardian].config.relays.clear();
+        theft.world.restart(guardian);
+    }
+    theft.recover(&GUARDIANS);
+}
+
+#[test]
+fn phones_that_lose_their_data_folders_after_such_a_recovery_take_it_all_back() {
+    let mut theft = Theft::with_relays(1);
+    GUARDIANS[..3].chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    theft.recover(&GUARDIANS[..3]);
+    let world = &mut theft.world;
+    for phone in [NEW, 2] {
+        world.peers[phone].disk.wipe();
+        world.restart(phone);
+        pass_days(world, 0, &[phone]);
+    }
+    pass_days(world, 0, &[NEW, 2, 3, 4, 5]);
+    world.assert_equal(&[NEW, 2, 3, 4, 5]);
+    assert_eq!(world.status(NEW).phase, Phase::Active);
+    assert_eq!(world.settled(NEW, "note"), [b"back"]);
+}
+
+#[test]
+fn all_fills_together_take_little_more_than_half_of_a_guardians_phone() {
+    let (mut theft, total_bytes) = (Theft::with_relays(1), 48 * QUOTA_BYTES);
+    for guardian in GUARDIANS {
+        theft.world.peers[guardian].config.limits.total_bytes_max = total_bytes;
+        theft.world.restart(guardian);
+    }
+    theft.fill_mailboxes();
+    theft.fill_bytes_min = 4 * QUOTA_BYTES;
+    GUARDIANS.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    theft.recover(&GUARDIANS);
+    for guardian in GUARDIANS {
+        let held_bytes = theft.world.counters(guardian).held_bytes;
+        assert!(held_bytes < total_bytes / 5 * 3, "{guardian} holds {held_bytes}");
+    }
+}
+
+/// Each seed draws who gets which fill, when mailboxes are wiped, and who is lost or sleeps.
+#[test]
+fn every_recovery_ends_whatever_is_filled_wiped_or_down() {
+    (0..3).for_each(story);
+}
+
+#[test]
+#[ignore = "more seeds"]
+fn every_recovery_ends_in_many_stories() {
+    let seeds = Vec::from_iter(3..63);
+    std::thread::scope(|scope| {
+        seeds
+            .chunks(15)
+            .for_each(|seeds| _ = scope.spawn(|| seeds.iter().copied().for_each(story)));
+    });
+}
+
+fn story(seed: u8) {
+    println!("seed {seed}");
+    let rng = &mut Rng::new([seed; 32]);
+    let mut theft = match seed % 3 {
+        0 => Theft::new(cells::unfounded()),
+        relays => Theft::with_relays(relays.into()),
+    };
+    theft.world.weather.disorder = Some(Rng::new([seed; 32]));
+    let mut guardians = GUARDIANS;
+    guardians.sort_by_cached_key(|_| rng.below(100));
+    theft.fill_mailboxes();
+    guardians.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    if rng.below(2) == 0 {
+        theft.world.propose(OWNER, Operation::Rotate);
+        pass_days(&mut theft.world, 0, &[&[OWNER], &guardians[..]].concat());
+    }
+    theft.world.only(&[]);
+    let survivors = &guardians[..3 + rng.below(3) as usize];
+    let recovery = theft.world.recover(NEW, survivors);
+    for _ in 0..12 {
+        match rng.below(5) {
+            0 => {
+                theft.wipe_mailboxes();
+                theft.fill_mailboxes();
+            }
+            1 => theft.set_relays(rng.below(2) == 0),
+            _ => {
+                let awake = survivors.iter().chain([&NEW]).filter(|_| rng.below(3) > 0);
+                let awake = Vec::from_iter(awake.copied());
+                theft.world.cut_after = Some(rng.below(2_000) as usize);
+                theft.world.only(&awake);
+            }
+        }
+    }
+    theft.world.cut_after = None;
+    theft.set_relays(true);
+    theft.finish(recovery, survivors);
+}
+
 impl Theft {
     fn with_relays(relays: usize) -> Self {
         Self::new(World::unfounded(relays, |_| {}))
@@ -63,13 +187,20 @@ impl Theft {
         world.only(&[]);
         world.set_quota(&THIEF, 100 * QUOTA_BYTES);
         let snapshots = THIEF.map(|phone| world.peers[phone].disk.snapshot());
-        Self { relays: Vec::from_iter(PHONES..world.peers.len()), world, snapshots, fills: 0 }
+        Self {
+            relays: Vec::from_iter(PHONES..world.peers.len()),
+            world,
+            snapshots,
+            fills: 0,
+            fill_bytes_min: 8 * QUOTA_BYTES,
+        }
     }
 
     /// Puts the thief's phones back, and has them save what no other fill has.
     fn save_anew(&mut self) {
         self.fills += 1;
         self.world.only(&[]);
+        self.world.frames.clear();
         for (phone, snapshot) in THIEF.into_iter().zip(&self.snapshots) {
             self.world.peers[phone].disk.restore_blocks(snapshot);
             self.world.restart(phone);
@@ -79,6 +210,7 @@ impl Theft {
 
     fn fill_mailboxes(&mut self) {
         self.save_anew();
+        self.set_relays(true);
         pass_days(&mut self.world, 0, &THIEF);
         self.assert_filled(&self.relays);
     }
@@ -93,6 +225,15 @@ impl Theft {
         self.set_relays(true);
     }
 
+    fn wipe_mailboxes(&mut self) {
+        self.world.only(&[]);
+        self.set_relays(true);
+        self.relays.iter().for_each(|relay| self.world.kill(*relay));
+        self.relays.iter().for_each(|relay| self.world.peers[*relay].disk.wipe());
+        self.relays.iter().for_each(|relay| self.world.restart(*relay));
+        self.world.run_for(5_000);
+    }
+
     fn set_relays(&mut self, are_online: bool) {
         self.relays.iter().for_each(|relay| self.world.set_online(*relay, are_online));
     }
@@ -101,7 +242,7 @@ impl Theft {
     fn assert_filled(&self, peers: &[usize]) {
         for &peer in peers {
             let held_bytes = self.world.counters(peer).held_bytes;
-            assert!(held_bytes > 8 * QUOTA_BYTES, "{peer} has only {held_bytes}");
+            assert!(held_bytes > self.fill_bytes_min, "{peer} has only {held_bytes}");
         }
     }
 
@@ -120,5 +261,10 @@ impl Theft {
         let note = world.put(NEW, "note", b"back");
         world.run_for(60_000);
         assert!(world.acked(NEW, note));
+        for &phone in [NEW].iter().chain(guardians) {
+            pass_days(world, 0, &[phone]);
+            let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
+            assert!(shortfalls.is_empty(), "{phone}: {shortfalls:?}");
+        }
     }
 }

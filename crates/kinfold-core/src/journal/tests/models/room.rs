@@ -97,8 +97,22 @@ fn a_friend_that_lies_for_the_thief_stops_none() {
 }
 
 #[test]
+fn a_relay_that_lies_for_the_thief_stops_none() {
+    for junk in [&[Junk::Saves], LOGS] {
+        assert_eq!(check(Theft { by: Sender::Relay, ..theft(&[Recover], junk) }), Ok(()));
+    }
+}
+
+#[test]
+fn taking_a_relays_word_for_a_proof_stops_a_take_over() {
+    let trap = |terms| Admission { from: Giver::Guardian, ..terms };
+    let theft = Theft { by: Sender::Relay, trap, ..theft(&[Recover], &[Junk::Saves]) };
+    assert_eq!(check(theft), Err(TAKES_OVER));
+}
+
+#[test]
 fn letting_a_device_use_the_reserve_stops_a_take_over() {
-    let trap = |terms| Admission { from: Giver::Source, ..terms };
+    let trap = |terms| Admission { from: Giver::Guardian, ..terms };
     assert_eq!(check(Theft { trap, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
 }
 
@@ -147,7 +161,7 @@ fn a_relay_has_room_for_what_a_thief_has_given_each_guardian() {
 #[test]
 fn a_relay_with_room_for_one_source_stops_a_recovery() {
     let trap = |terms: Admission| Admission {
-        reserve_bytes: terms.reserve_bytes.min(terms.owed_bytes),
+        reserve_bytes: terms.reserve_bytes.min(terms.share_bytes),
         ..terms
     };
     let theft = Theft { kind: Kind::Relay, trap, ..theft(&[Add, Recover], BYTES) };
@@ -157,10 +171,9 @@ fn a_relay_with_room_for_one_source_stops_a_recovery() {
 
 /// The limits of trust that docs/guarantees.md gives.
 #[test]
-fn a_lying_relay_or_guardian_or_a_thirteenth_source_can_stop_a_take_over() {
-    for by in [Sender::Relay, Sender::Guardian] {
-        assert_eq!(check(Theft { by, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
-    }
+fn a_lying_guardian_or_a_thirteenth_source_can_stop_a_take_over() {
+    let by = Sender::Guardian;
+    assert_eq!(check(Theft { by, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
     let sources = SOURCES_MAX + 1;
     assert_eq!(check(Theft { sources, ..theft(&[Rotate, Recover], BYTES) }), Err(TAKES_OVER));
 }
@@ -240,6 +253,9 @@ impl Model for Sources {
                 Kind::Relay => Sender::Guardian,
                 Kind::Twins => Sender::Twin,
             };
+            if sender == Sender::Relay {
+                prove(&mut replica, &runs);
+            }
             require(runs.iter().all(|run| self.offer(&mut replica, run, sender)), TAKES_OVER)?;
             next.push(state.after(format!("{} runs of a source", runs.len()), passed + 1, replica));
         }
@@ -275,14 +291,14 @@ impl Sources {
         replica.journal.tally(&mut replica.rows);
         let Epoch { devices, circle, .. } = &self.stage.epochs[0];
         let of_phone = |phone| match is_source(&replica.journal, phone) {
-            true => Giver::Source,
+            true => Giver::Guardian,
             false => Giver::Other,
         };
         let from = match sender {
             Sender::Device => of_phone(devices[0].seat.phone()),
             Sender::Friend => of_phone(circle.friends[0].phone()),
             Sender::Guardian => of_phone(circle.guardians[0].phone()),
-            Sender::Relay => Giver::Source,
+            Sender::Relay => Giver::Relay,
             Sender::Twin => Giver::Twin,
         };
         let quota = match self.theft.kind {
@@ -292,7 +308,10 @@ impl Sources {
         };
         let terms = Admission { from, ..quota.fact_terms(&replica.journal, &replica.rows) };
         let verdict = replica.take(run, (self.theft.trap)(terms));
-        assert!(matches!(verdict, Verdict::Stored | Verdict::Full), "{verdict:?}");
+        assert!(
+            matches!(verdict, Verdict::Stored | Verdict::Full | Verdict::Unproven),
+            "{verdict:?}"
+        );
         verdict == Verdict::Stored
     }
 
@@ -380,6 +399,18 @@ impl Sources {
                 && self.offer(&mut replica, run, Sender::Device)
         })
     }
+}
+
+/// A guardian names the ends of the logs in `runs`, and an honest relay shows what leads to those.
+fn prove(Replica { journal, rows, .. }: &mut Replica, runs: &[Run]) {
+    let last = |run: &Run| Head {
+        log: run.log,
+        seq: run.last(),
+        fact: run.ids(journal.id).pop().unwrap(),
+    };
+    let ends = runs.iter().map(last).filter(|head| runs.iter().all(|it| it.previous != head.fact));
+    journal.prove_named(rows, &ends.collect_vec()).unwrap();
+    runs.iter().rev().for_each(|run| journal.take_step(rows, run).unwrap());
 }
 
 impl State {

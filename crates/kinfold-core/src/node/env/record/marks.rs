@@ -61,6 +61,11 @@ impl Record {
         self.behind.0
     }
 
+    /// The facts that it has shown, vouched for or written, and would take back after a loss.
+    pub fn remembered_heads(&self) -> impl Iterator<Item = &crate::Head> {
+        self.shown.iter().chain(&self.guardian.held).chain(self.device.saves())
+    }
+
     /// Whether it is out of the roster. A holder that has dropped the data is behind as well.
     pub fn has_left(&self) -> bool {
         self.flags.0 & Flags::RETIRED != 0

@@ -88,6 +88,7 @@ impl Net {
             Message::Forgotten(heads) => self.on_forgotten(env, journal, link, &heads)?,
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Wanted(wanted) => self.on_wanted(env, journal, link, wanted)?,
+            Message::Step(step) => self.on_step(env, journal, link, &step)?,
             Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
