@@ -300,6 +300,13 @@ impl State {
     }
 }
 
+/// A dial that is no longer needed is never run.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        drop(Ending(self));
+    }
+}
+
 /// Lets go of the socket and the queue, however the connection's task ends.
 struct Ending<'a>(&'a Connection);
 

@@ -141,6 +141,13 @@ async fn frames_of_every_size_arrive_in_order_and_then_the_closing() {
 }
 
 #[tokio::test]
+async fn a_dial_that_is_no_longer_needed_leaves_nothing_to_send() {
+    let (near, far) = (Peer::new(1), Peer::new(2));
+    drop(near.network.host.dial(&far.contact(), DialRank(0)).await.unwrap());
+    assert_eq!(near.network.host.outbound_bytes.load(std::sync::atomic::Ordering::Relaxed), 0);
+}
+
+#[tokio::test]
 async fn a_cut_drops_the_frames_that_have_yet_to_leave() {
     let (mut ann, mut bob) = (Peer::new(1), Peer::new(2));
     let [(link, near), (far, _)] = ann.meet(&mut bob).await;
