@@ -25,7 +25,6 @@ const SERVER_ERROR_WAIT: Duration = Duration::from_secs(15 * 60);
 
 pub struct Apns {
     options: ApnsOptions,
-    client: Client,
     credentials: Mutex<Credentials>,
 }
 
@@ -37,6 +36,8 @@ struct Credentials {
     /// The token, and when it was signed.
     token: Option<(String, u64)>,
     refused_s: Option<u64>,
+    /// Apple binds a connection to the key of its first push, so each signer gets its own.
+    client: (Signer, Client),
 }
 
 /// Apple gives each key an id of its own.
@@ -55,15 +56,47 @@ impl Apns {
             let settings = settings_file.as_deref().map(RelayOptions::load).transpose()?;
             Signer::read(&settings.and_then(|it| it.urgent_mail?.apns).unwrap_or(first.clone()))
         })?;
-        // Apple takes connections that come and go for an attack.
-        let client = web::client(|it| it.http2_prior_knowledge().pool_idle_timeout(None))?;
+        let client = (signer.clone(), new_client()?);
         let credentials =
-            Credentials { secret, signer, former: None, token: None, refused_s: None };
-        Ok(Self { options: options.clone(), client, credentials: credentials.into() })
+            Credentials { secret, signer, former: None, token: None, refused_s: None, client };
+        Ok(Self { options: options.clone(), credentials: credentials.into() })
     }
 
-    fn bearer(&self, wall_s: u64) -> String {
-        let Credentials { secret, signer, former, token, .. } = &mut *self.credentials.lock();
+    fn post(&self, url: String, wall_s: u64) -> Result<RequestBuilder> {
+        let credentials = &mut *self.credentials.lock();
+        let bearer = credentials.bearer(wall_s);
+        let Credentials { signer, client, .. } = credentials;
+        if client.0 != *signer {
+            *client = (signer.clone(), new_client()?);
+        }
+        Ok(client.1.post(url).bearer_auth(bearer))
+    }
+
+    /// The operator may have written a new key and not yet its id. So if the files have nothing newer, the former pair
+    /// serves until the next renewal.
+    fn note_refusal(&self, reason: &str, wall_s: u64) {
+        let Credentials { secret, signer, former, token, refused_s, .. } =
+            &mut *self.credentials.lock();
+        if refused_s.is_some_and(|it| it.abs_diff(wall_s) < REFUSED_RENEW_S) {
+            return;
+        }
+        (*token, *refused_s) = (None, Some(wall_s));
+        if reason != "ExpiredProviderToken" {
+            let newest = Some(secret.newest()).filter(|it| *it != signer).cloned();
+            newest.or_else(|| former.take()).into_iter().for_each(|next| *signer = next);
+            *token = Some(signer.sign(wall_s));
+        }
+    }
+}
+
+/// Apple takes connections that come and go for an attack.
+fn new_client() -> Result<Client> {
+    web::client(|it| it.http2_prior_knowledge().pool_idle_timeout(None))
+}
+
+impl Credentials {
+    fn bearer(&mut self, wall_s: u64) -> String {
+        let Self { secret, signer, former, token, .. } = self;
         if let Some((token, _)) = token.as_ref().filter(|it| it.1.abs_diff(wall_s) < RENEW_S) {
             return token.clone();
         }
@@ -72,22 +105,6 @@ impl Apns {
             *former = Some(std::mem::replace(signer, newest.clone()));
         }
         token.insert(signer.sign(wall_s)).0.clone()
-    }
-
-    /// The operator may have written a new key and not yet its id. So if the files have nothing newer, the former pair
-    /// serves until the next renewal.
-    fn note_refusal(&self, reason: &str, wall_s: u64) {
-        let Credentials { secret, signer, former, token, refused_s } =
-            &mut *self.credentials.lock();
-        if refused_s.is_some_and(|it| it.abs_diff(wall_s) < REFUSED_RENEW_S) {
-            return;
-        }
-        (*token, *refused_s) = (None, Some(wall_s));
-        if reason == "InvalidProviderToken" {
-            let newest = Some(secret.newest()).filter(|it| *it != signer).cloned();
-            newest.or_else(|| former.take()).into_iter().for_each(|next| *signer = next);
-            *token = Some(signer.sign(wall_s));
-        }
     }
 }
 
@@ -138,13 +155,11 @@ impl Provider for Apns {
             return Err(Failure::because("not its token"));
         };
         let server = self.options.url.as_deref().unwrap_or(URL).trim_end_matches('/');
-        let request = self.client.post(format!("{server}/3/device/{}", hex::encode(token)));
+        let url = format!("{server}/3/device/{}", hex::encode(token));
+        let request = self.post(url, wall_s).map_err(Failure::because)?;
         let (headers, payload) = message(content, wall_s);
         let request = headers.into_iter().fold(request, |it, (name, value)| it.header(name, value));
-        Ok(request
-            .header("apns-topic", &self.options.topic)
-            .bearer_auth(self.bearer(wall_s))
-            .json(&payload))
+        Ok(request.header("apns-topic", &self.options.topic).json(&payload))
     }
 
     fn judge(&self, answer: &Answer, wall_s: u64) -> Failure {
@@ -159,7 +174,8 @@ impl Provider for Apns {
                     ..failure
                 }
             }
-            (403, "ExpiredProviderToken" | "InvalidProviderToken") => {
+            // Each of Apple's 403s is about the relay's credentials.
+            (403, _) => {
                 self.note_refusal(reason, wall_s);
                 failure.retrying(Duration::ZERO)
             }
@@ -188,7 +204,8 @@ mod tests {
     async fn a_token_is_used_for_over_20_minutes_and_under_60() {
         let key = tempfile::NamedTempFile::new().unwrap();
         let apns = apns(&key);
-        let [first, second, third] = [0, 21, 59].map(|minutes| apns.bearer(minutes * 60));
+        let [first, second, third] =
+            [0, 21, 59].map(|minutes| apns.credentials.lock().bearer(minutes * 60));
         assert!(first == second && second != third);
     }
 
@@ -213,14 +230,18 @@ mod tests {
         let options = RelayOptions::load(&settings).unwrap();
         let apns =
             Apns::new(&options.urgent_mail.unwrap().apns.unwrap(), options.settings_file).unwrap();
-        assert_eq!(apns.bearer(0), signed(1, 0));
+        assert_eq!(apns.credentials.lock().bearer(0), signed(1, 0));
         write(2, 1);
-        apns.bearer(RENEW_S);
+        apns.credentials.lock().bearer(RENEW_S);
         let json = json!({ "reason": "InvalidProviderToken" });
         apns.judge(&Answer { status: 403, asked: None, json }, RENEW_S);
-        assert_eq!(apns.bearer(RENEW_S), signed(1, RENEW_S));
+        assert_eq!(apns.credentials.lock().bearer(RENEW_S), signed(1, RENEW_S));
         write(2, 2);
-        assert_eq!(apns.bearer(2 * RENEW_S), signed(2, 2 * RENEW_S));
+        assert_eq!(apns.credentials.lock().bearer(2 * RENEW_S), signed(2, 2 * RENEW_S));
+        let json = json!({ "reason": "BadEnvironmentKeyIdInToken" });
+        let failure = apns.judge(&Answer { status: 403, asked: None, json }, 2 * RENEW_S);
+        assert_eq!(failure.fate, PushFate::Undelivered { retry_ms: 0 });
+        assert_eq!(apns.credentials.lock().bearer(2 * RENEW_S), signed(1, 2 * RENEW_S));
     }
 
     #[tokio::test]

@@ -36,8 +36,9 @@ pub struct Fcm {
 
 struct Accounts {
     secret: Secret<Arc<Account>>,
-    /// The last that has got an access token.
+    /// The last that has got an access token, and the last that was replaced in the file while its pushes were taken.
     granted: Option<Arc<Account>>,
+    former: Option<Arc<Account>>,
 }
 
 struct Access {
@@ -45,6 +46,8 @@ struct Access {
     grant: Result<Grant, String>,
     /// When to ask for the next.
     renewal: Instant,
+    /// The account of the last one may not send pushes.
+    is_denied: bool,
 }
 
 #[derive(Clone)]
@@ -53,6 +56,8 @@ struct Grant {
     /// It is the account's own, and so changes with the token.
     project: String,
     expiry: Instant,
+    /// Whether there is a former account to go back to.
+    has_former: bool,
 }
 
 struct Account {
@@ -73,8 +78,9 @@ impl Fcm {
         let fcm = Arc::new(Self {
             server: options.url.as_deref().unwrap_or(URL).trim_end_matches('/').into(),
             client: web::client(|usual| usual)?,
-            accounts: Accounts { secret, granted: None }.into(),
-            access: Access { grant: Err(String::new()), renewal: Instant::now() }.into(),
+            accounts: Accounts { secret, granted: None, former: None }.into(),
+            access: Access { grant: Err(String::new()), renewal: Instant::now(), is_denied: false }
+                .into(),
         });
         tokio::spawn(fcm.clone().renew());
         Ok(fcm)
@@ -92,7 +98,7 @@ impl Fcm {
     }
 
     fn valid_grant(&self) -> Result<Grant, Failure> {
-        let (Access { grant, renewal }, now) = (&*self.access.lock(), Instant::now());
+        let (Access { grant, renewal, .. }, now) = (&*self.access.lock(), Instant::now());
         let why = match grant {
             Ok(grant) if now < grant.expiry => return Ok(grant.clone()),
             Ok(_) => "the access token has expired",
@@ -101,23 +107,30 @@ impl Fcm {
         Err(Failure::because(why).pausing(*renewal - now))
     }
 
-    /// Asks for an access token, if that is due. If the file's account gets none, the last that has got one tries.
+    /// Asks for an access token, if that is due. The former account tries if the file's gets none, or has just been denied.
     async fn renew(self: Arc<Self>) {
-        let Accounts { secret, granted } = &mut *self.accounts.lock().await;
+        let Accounts { secret, granted, former } = &mut *self.accounts.lock().await;
         if Instant::now() < self.access.lock().renewal {
             return;
         }
-        let newest = secret.newest().clone();
-        let former =
-            granted.clone().filter(|it| it.key.public().as_ref() != newest.key.public().as_ref());
+        let (newest, is_denied) = (secret.newest().clone(), self.access.lock().is_denied);
+        let differs = |it: &Arc<Account>| it.key.public().as_ref() != newest.key.public().as_ref();
+        *former = granted
+            .clone()
+            .filter(|it| !is_denied && differs(it))
+            .or(former.take().filter(differs));
+        let mut accounts = vec![(newest, former.is_some())];
+        accounts.extend(former.clone().map(|it| (it, false)));
+        is_denied.then(|| accounts.reverse());
         let mut failure = Failure::because("");
-        for account in [newest].into_iter().chain(former) {
+        for (account, has_former) in accounts {
             let asked = Instant::now();
             match self.ask(&account).await {
                 Ok((token, life)) => {
-                    let grant =
-                        Ok(Grant { token, project: account.project.clone(), expiry: asked + life });
-                    *self.access.lock() = Access { grant, renewal: asked + life * 3 / 4 };
+                    let (project, expiry) = (account.project.clone(), asked + life);
+                    let grant = Ok(Grant { token, project, expiry, has_former });
+                    *self.access.lock() =
+                        Access { grant, renewal: asked + life * 3 / 4, is_denied: false };
                     *granted = Some(account);
                     return;
                 }
@@ -185,10 +198,16 @@ impl Provider for Arc<Fcm> {
         match (answer.status, code) {
             // Any other 404 may come from a wrong `url` or project.
             (_, Some("UNREGISTERED")) => Failure { fate: PushFate::Dead { for_ms: 0 }, ..failure },
-            (401, code) if code != Some("THIRD_PARTY_AUTH_ERROR") => {
-                let mut access = self.access.lock();
-                if access.grant.is_ok() {
-                    *access = Access { grant: Err(failure.why.clone()), renewal: Instant::now() };
+            (_, Some("THIRD_PARTY_AUTH_ERROR" | "SENDER_ID_MISMATCH")) => failure,
+            // Any account gets an access token, also one that may not send.
+            (status @ (401 | 403), _) => {
+                let (mut access, is_denied) = (self.access.lock(), status == 403);
+                if access.grant.as_ref().is_ok_and(|it| it.has_former || !is_denied) {
+                    *access = Access {
+                        grant: Err(failure.why.clone()),
+                        renewal: Instant::now(),
+                        is_denied,
+                    };
                 }
                 failure.retrying(Duration::ZERO)
             }
@@ -239,7 +258,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_renewal_that_hangs_or_fails_keeps_a_valid_token() {
+    async fn a_renewal_that_hangs_or_fails_keeps_a_valid_token_and_missing_rights_blame_no_phone() {
         let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, file) = (
             format!("http://{}", server.local_addr().unwrap()),
@@ -251,7 +270,8 @@ mod tests {
         std::fs::write(&file, account.to_string()).unwrap();
         let fcm = Fcm::start(&FcmOptions { key_file: file.path().into(), url: Some(url) }).unwrap();
         let expiry = Instant::now() + Duration::from_secs(900);
-        fcm.access.lock().grant = Ok(Grant { token: "old".into(), project: "a".into(), expiry });
+        fcm.access.lock().grant =
+            Ok(Grant { token: "old".into(), project: "a".into(), expiry, has_former: false });
 
         let hanging = server.accept().await.unwrap();
         assert_eq!(fcm.grant().await.unwrap().token, "old");
@@ -259,5 +279,12 @@ mod tests {
         drop((hanging, server));
         fcm.clone().renew().await;
         assert_eq!(fcm.grant().await.unwrap().token, "old");
+
+        let is_token_blamed = |code| {
+            let json = json!({ "error": { "status": "PERMISSION_DENIED", "details": [{ "errorCode": code }] } });
+            let failure = fcm.judge(&Answer { status: 403, asked: None, json }, 0);
+            matches!(failure.fate, PushFate::Rejected { .. })
+        };
+        assert_eq!([None, Some("SENDER_ID_MISMATCH")].map(is_token_blamed), [false, true]);
     }
 }
