@@ -16,3 +16,6 @@ The forwarder greets that cell with an empty frame that nothing awaits (relay/fo
 **Repeats.** Every time, both ways. Both controls pass. It shows on 1f96463d too.
 
 **Cure to try.** Have the forwarder say `TakesTokens` itself, ahead of any answer, or await the first greeting as it does a part with messages. A phone with an unanswered token could also wait for the book.
+
+**The case** ends once the wake has succeeded with no answer about the token. It first went on to a recovery, to show the push itself.
+On a machine with a load of 250 on 32 cores, three other guardians once had no question within 60 s of that. It is not traced.

@@ -6,3 +6,6 @@ The test demands five eighths and three, each within 2% as before. The total is 
 
 `a_peer_that_asks_on_and_on_without_reading_is_dropped` piled up answers with 8,000 questions about one journal in each frame. Only the last of those is now answered, so 1,000 such frames left too little unread.
 It asks about 2,001 journals in each frame. Both its demands are the same: the link ends within 1,000 frames, and the relay has sent under 5 MiB by then.
+
+`a_bad_description_is_refused_before_anything_is_written` demanded that `init` refuses a relay whose only public port is that for relays. It now writes `admission = "open"` for it, if all relays agree.
+`a_relay_that_other_machines_can_bring_phones_is_open_only_if_its_settings_say_so` demands that, and that the relay does not start without it.

@@ -137,10 +137,19 @@ impl Description {
         };
         merge_settings(&mut table, self.settings.clone());
         merge_settings(&mut table, relay.settings.clone());
-        let text = SETTINGS_HEADING.to_owned() + &files::to_toml(&table)?;
-        let options = RelayOptions::parse(Path::new(SETTINGS), &text)?;
-        let listen = options.cells.as_ref().map(|cells| cells.listen_for(post, &options));
-        Ok((text, options.pass_issuers_in_service(listen.unwrap_or(Ok(options.listen))?)?))
+        let read = |table: &toml::Table| -> Result<_> {
+            let text = SETTINGS_HEADING.to_owned() + &files::to_toml(table)?;
+            let options = RelayOptions::parse(Path::new(SETTINGS), &text)?;
+            options.pass_issuer()?;
+            let listen = options.cells.as_ref().map(|cells| cells.listen_for(post, &options));
+            let issuers = options.pass_issuers_in_service(listen.unwrap_or(Ok(options.listen))?);
+            Ok(issuers.map(|issuers| (text, issuers)))
+        };
+        // Its port for phones is private. It cannot tell whether the others' are, but all are checked to agree.
+        read(&table)?.or_else(|_| {
+            table.insert("admission".into(), "open".into());
+            read(&table)?
+        })
     }
 
     /// The service's key, and the operator's layout. Without one, it is the newest in any relay's folder.

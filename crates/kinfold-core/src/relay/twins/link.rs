@@ -44,8 +44,8 @@ pub enum TwinEnd {
     #[error("the twin speaks version {0} of the protocol between twins")]
     OtherVersion(u32),
     /// It is of the other cell of a move, and could not read all that it would be given.
-    #[error("it runs an earlier release, and the move waits until it is upgraded")]
-    EarlierRelease,
+    #[error("the move waits until it is upgraded")]
+    NeedsUpgrade,
     /// It is not the twin or the lane that the link was made for.
     #[error("the other end is not this relay's twin in that site")]
     NoTwin,
@@ -198,7 +198,7 @@ impl TwinLink {
         let twins = self.relay.twins.as_ref().ok_or(TwinEnd::NoTwin)?;
         // The slips that it would be given may have lapses already.
         if self.peer == Peer::Other(self.site) && revision < Revision::SECOND {
-            return Err(TwinEnd::EarlierRelease);
+            return Err(TwinEnd::NeedsUpgrade);
         }
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);

@@ -245,7 +245,7 @@ impl Operator {
         let key = self.layout.service();
         let claim = self.await_imports((key, &keys_of_service(key, relays)?), 0, progress).await?;
         let why =
-            "an earlier release began this import, so it has no claim: end it with `--refill`";
+            "this import began before the upgrade, so it has no claim: end it with `--refill`";
         claim.map(claim_sql).ok_or_else(|| Error::Refused(why.into()))
     }
 

@@ -38,7 +38,7 @@ pub(super) struct SyncedFile {
 }
 
 impl Synced {
-    /// `None` if the file is damaged, or missing as in a folder of an earlier release.
+    /// `None` if the file is damaged or missing. A folder of an earlier release has none.
     pub fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<Self>, DiskError> {
         let decode = |bytes: &[u8]| {
             let (checksum, mut rest) = bytes.split_first_chunk()?;

@@ -70,7 +70,6 @@ fn a_bad_description_is_refused_before_anything_is_written() {
         ("listen = '127.0.0.1:1'\ncells.listen = '0.0.0.0:1'", "`listen` needs another port"),
         ("cells.listen = '127.0.0.1:0'", "needs a port"),
         ("data = '.'", "outside `data`"),
-        ("cells.listen = '0.0.0.0:1'", "strangers"),
         (&format!("operator = '{}'", "ab".repeat(32)), "the same `operator`"),
     ] {
         let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
@@ -196,4 +195,17 @@ fn a_first_init_heeds_which_cells_are_lost() {
     let layout = init(1).unwrap();
     assert_eq!([0, 255].map(|it| layout.generation_of(&[it; 32])), [1, layout.number()]);
     assert!(layout.number() > 1);
+}
+
+#[tokio::test]
+async fn a_relay_that_other_machines_can_bring_phones_is_open_only_if_its_settings_say_so() {
+    let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
+    description.relays[2].settings = "cells.listen = '0.0.0.0:1'".parse().unwrap();
+    description.init(folder.path()).unwrap();
+    let path = folder.path().join("relay-2/relay.toml");
+    let options = kinfold::RelayOptions::load(&path).unwrap();
+    assert_eq!(options.admission, Some(kinfold::Admission::Open));
+    let unsaid = kinfold::RelayOptions { admission: None, ..options };
+    let error = kinfold::Relay::start(unsaid).await.err().unwrap().to_string();
+    assert!(error.contains("strangers"), "{error}");
 }
