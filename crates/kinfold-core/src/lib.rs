@@ -52,7 +52,9 @@ pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use dial_rank::DialRank;
 pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
-pub use draft_backup::{BACKUP_START_BYTES, BACKUP_TOKEN_TYPE, BackupKey, BackupSummary};
+pub use draft_backup::{
+    BACKUP_MAGIC, BACKUP_START_BYTES, BACKUP_TOKEN_TYPE, BackupKey, BackupSummary,
+};
 pub use error::{Busy, Error, Result};
 pub use ids::{
     FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, MalformedId, PeerKey, SeatKey,

@@ -53,7 +53,7 @@ pub use locks::lock_beside;
 pub use look_up::{LookUpOptions, look_up};
 pub use net::{Listener, Proxy, Traffic, process_traffic};
 pub use phone::{
-    BackingUp, Events, Notice, Phone, PhoneOptions, Put, Restoring, new_backup_key,
+    BackingUp, BackupFile, Events, Notice, Phone, PhoneOptions, Put, Restoring, new_backup_key,
     read_backup_start,
 };
 #[cfg(feature = "relay")]

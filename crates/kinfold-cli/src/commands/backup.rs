@@ -4,11 +4,13 @@ use std::io::Read;
 use std::path::PathBuf;
 
 use indicatif::HumanBytes;
-use kinfold::{BackupKey, BackupSummary};
+use kinfold::{BackupFile, BackupKey, BackupSummary};
 use serde_json::json;
 
+use super::data::why_outdated;
 use crate::arguments::Globals;
 use crate::control::STREAMED_BYTES;
+use crate::destination::inherit_from;
 use crate::failure::{About, Kind, Result};
 use crate::input;
 use crate::output::{Report, counted, when};
@@ -33,23 +35,28 @@ impl Backup {
             return Err(Kind::Refused.because("it exists: give its key, or name another")).at(path);
         }
         let mut phone = globals.phone()?;
-        phone.begin_backup(key.clone(), kinfold::read_backup_start(path)?.into())?;
-        crate::destination::write_file(&kinfold::follow_links(path).at(path)?, |file| {
-            while let Some(piece) = phone.backup_piece()? {
-                file.write_all(&piece).at(path)?;
-            }
-            Ok(())
-        })?;
+        let (file, outdated) = (BackupFile::open(path)?, why_outdated(&mut phone)?);
+        phone.begin_backup(key.clone(), file.replaced().to_vec().into())?;
+        let outdated = outdated.or(why_outdated(&mut phone)?);
+        while let Some(piece) = phone.backup_piece()? {
+            file.write(&piece)?;
+        }
+        inherit_from(&kinfold::follow_links(path).at(path)?, file.file())?;
+        file.finish()?;
         let summary = phone.backup_summary()?;
         let mut json = json!(summary);
         json["key"] = json!(is_new.then(|| key.to_string()));
-        Ok(Report::new(json)
+        json["may_be_outdated"] = json!(outdated.is_some());
+        let report = Report::new(json)
             .lines(is_new.then(|| key.to_string()))
             .hint(format!("Backed up {}. Keep the file off this phone.", contents(summary)))
             .hint_if(
                 is_new,
                 "Print this key, and give it to each later backup. Nothing else opens the file.",
-            ))
+            );
+        let Some(why) = outdated else { return Ok(report) };
+        globals.output.show(report)?;
+        Err(Kind::Busy.because(format!("{why}, so some values may be old or missing")))
     }
 }
 

@@ -2,6 +2,7 @@
 //! read it who could not read the file that it replaces. A new one is for its owner alone.
 
 use std::fs::{File, Permissions};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -112,7 +113,8 @@ fn by_rename<T>(
     name: &str,
     make: impl FnOnce(&str) -> Result<T>,
 ) -> Result<Option<T>> {
-    let partial = format!(".kinfold-{}.partial", std::process::id());
+    // Not the process's id, which repeats in containers that share a folder.
+    let partial = format!(".kinfold-{:016x}.partial", RandomState::new().hash_one(name));
     stop::hold_back(|| {
         let made = make(&partial)
             .and_then(|made| Ok(is_named(folder.rename(&partial, folder, name))?.then_some(made)));

@@ -84,13 +84,23 @@ pub fn prepare_for_batches() {
 
 /// Writes one file, which appears only once it is whole, and survives a power loss after this returns.
 pub fn write_file(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    let (dir, name) = folder_and_name(path)?;
+    replace(&dir, &name, |file| fill(file))?.map(drop).ok_or_else(no_such_name).at(path)
+}
+
+/// Gives `file` the owner and permissions of the file at `path`, which it will replace.
+pub fn inherit_from(path: &Path, file: &std::fs::File) -> Result<()> {
+    let (dir, name) = folder_and_name(path)?;
+    file::inherit(&dir, &name, file).at(path)
+}
+
+fn folder_and_name(path: &Path) -> Result<(Dir, String)> {
     let whole = std::path::absolute(path).at(path)?;
     let (Some(folder), Some(name)) = (whole.parent(), whole.file_name().and_then(|it| it.to_str()))
     else {
         return Err(Kind::Invalid.because("this is not a file's name in UTF-8")).at(path);
     };
-    let dir = Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?;
-    replace(&dir, name, |file| fill(file))?.map(drop).ok_or_else(no_such_name).at(path)
+    Ok((Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?, name.into()))
 }
 
 impl Destination {

@@ -99,3 +99,15 @@ fn a_renewed_acceptance_needs_no_code() {
     assert_eq!(world.ok(OWNER, &["devices"])["admitted"][0]["expires_s"], again["expires_s"]);
     assert!(again["expires_s"].is_u64());
 }
+
+#[test]
+fn a_backup_is_refused_while_an_app_writes_the_same_file() {
+    let world = World::draft();
+    let file = world.home("file");
+    let key = world.ok(OWNER, &["backup", str(&file)])["key"].as_str().unwrap().to_owned();
+    let apps = kinfold::BackupFile::open(&file).unwrap();
+    let said = world.fails(Kind::Refused, OWNER, &["backup", str(&file), &key]);
+    assert!(said.contains("another backup is writing"), "{said}");
+    drop(apps);
+    world.ok(OWNER, &["backup", str(&file), &key]);
+}

@@ -9,7 +9,7 @@ pub(crate) mod pages;
 use serde::{Deserialize, Serialize};
 
 pub use self::key::{BACKUP_TOKEN_TYPE, BackupKey};
-pub use self::pages::BACKUP_START_BYTES;
+pub use self::pages::{BACKUP_MAGIC, BACKUP_START_BYTES};
 
 /// What a backup holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

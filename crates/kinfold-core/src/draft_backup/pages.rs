@@ -11,10 +11,11 @@ use crate::ids::{decode, encode};
 use crate::limits::{BACKUP_PAGE_BYTES_MAX, CHUNK_BYTES};
 use crate::{Error, Hash, Head, Key, Result};
 
-const MAGIC: &[u8] = b"kinfold values\n";
+/// How every backup begins.
+pub const BACKUP_MAGIC: &[u8] = b"kinfold values\n";
 const VERSION: u8 = 1;
 const LENGTH_BYTES: usize = size_of::<u32>();
-const HEADER_BYTES: usize = MAGIC.len() + 1 + 8;
+const HEADER_BYTES: usize = BACKUP_MAGIC.len() + 1 + 8;
 /// This much of a backup's start has its whole first page.
 pub const BACKUP_START_BYTES: usize = HEADER_BYTES + LENGTH_BYTES + BACKUP_PAGE_BYTES_MAX;
 
@@ -72,7 +73,7 @@ pub(crate) struct Reader {
 impl BackupKey {
     /// How each backup under this key begins.
     pub fn header(&self) -> Vec<u8> {
-        [MAGIC, &[VERSION], &self.tag()].concat()
+        [BACKUP_MAGIC, &[VERSION], &self.tag()].concat()
     }
 }
 
@@ -212,10 +213,10 @@ impl Reader {
             return Err(invalid("goes on past its last page"));
         }
         if self.is_for_key.is_none() {
-            if self.bytes.iter().zip(MAGIC).any(|(read, wanted)| read != wanted) {
+            if self.bytes.iter().zip(BACKUP_MAGIC).any(|(read, wanted)| read != wanted) {
                 return Err(Error::Invalid("this is not the backup of a draft".into()));
             }
-            if self.bytes.get(MAGIC.len()).is_some_and(|version| *version != VERSION) {
+            if self.bytes.get(BACKUP_MAGIC.len()).is_some_and(|version| *version != VERSION) {
                 return Err(invalid("was made by another version of Kinfold, so update the app"));
             }
             return Ok(HEADER_BYTES);

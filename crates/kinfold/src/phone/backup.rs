@@ -1,17 +1,16 @@
 //! Backing a draft's values up under a printed key, and making a new draft from them.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::crypto::Rng;
 use kinfold_core::{BACKUP_START_BYTES, Backup, BackupKey, BackupSummary, Node, Restore};
 
-use super::Phone;
+use super::{BackupFile, Phone};
 use crate::driver::Driver;
-use crate::files::{cannot, entropy, follow_links, read_error};
+use crate::files::{entropy, read_error};
 use crate::{Error, Result};
 
 /// How much of a file goes to the node's thread at a time. Each trip costs a flush.
@@ -39,29 +38,14 @@ pub fn new_backup_key() -> Result<BackupKey> {
     Ok(BackupKey::generate(&mut Rng::new(entropy()?)))
 }
 
-/// As much of the file at `path` as [`Phone::begin_backup`] needs to replace it, or nothing if there is none.
-pub fn read_backup_start(path: &Path) -> Result<Vec<u8>> {
-    let mut start = Vec::new();
-    match fs::metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        Ok(found) if !found.is_file() => return Err(is_in_the_way(path)),
-        _ => {
-            let read = |file: File| file.take(BACKUP_START_BYTES as u64).read_to_end(&mut start);
-            File::open(path).and_then(read).map_err(read_error(path))?;
-        }
-    }
-    Ok(start)
-}
-
 impl Phone {
     /// Writes each key's preferred value to the file at `path`, as they all were when this began. The file
     /// appears whole and durable, or not at all. It replaces only a backup under the same key, and only
     /// if this phone holds its saves or has restored it. Otherwise the error is [`Error::Refused`].
     pub async fn backup(&self, key: &BackupKey, path: &Path) -> Result<BackupSummary> {
-        let (own_key, path) = (key.clone(), path.to_owned());
-        let open = move || Ok((PartialFile::open(&own_key, &path)?, read_backup_start(&path)?));
-        let (file, replaced) = blocking(open).await?;
-        let (file, mut backup) = (Arc::new(file), self.begin_backup(key, &replaced).await?);
+        let path = path.to_owned();
+        let file = Arc::new(blocking(move || BackupFile::open(&path)).await?);
+        let mut backup = self.begin_backup(key, file.replaced()).await?;
         while let Some(piece) = backup.next_piece().await? {
             let file = file.clone();
             blocking(move || file.write(&piece)).await?;
@@ -162,69 +146,10 @@ impl<T: Send + 'static> Steps<T> {
     }
 }
 
-/// A file on its way to `path`. Its name is always the same, so kills leave at most one behind.
-struct PartialFile {
-    file: File,
-    partial: PathBuf,
-    path: PathBuf,
-}
-
-impl PartialFile {
-    fn open(key: &BackupKey, path: &Path) -> Result<Self> {
-        let failed = || cannot(format!("write {}", path.display()));
-        let path = follow_links(path).and_then(std::path::absolute).map_err(failed())?;
-        let partial = path.with_added_extension("partial");
-        if read_backup_start(&partial)?.iter().zip(key.header()).any(|(read, own)| *read != own) {
-            return Err(is_in_the_way(&partial));
-        }
-        let file = File::options().append(true).create(true).mode(0o600).open(&partial);
-        let file = file.map_err(failed())?;
-        // Another backup may have held the lock until it gave this very file its final name.
-        if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !is_at(&file, &partial) {
-            return Err(Error::Refused(format!("another backup is writing {}", path.display())));
-        }
-        file.set_len(0).map_err(failed())?;
-        Ok(Self { file, partial, path })
-    }
-
-    fn write(&self, bytes: &[u8]) -> Result<()> {
-        (&self.file).write_all(bytes).map_err(cannot(format!("write {}", self.path.display())))
-    }
-
-    fn finish(&self) -> Result<()> {
-        let finish = || {
-            self.file.sync_all()?;
-            fs::rename(&self.partial, &self.path)?;
-            File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()
-        };
-        finish().map_err(cannot(format!("write {}", self.path.display())))
-    }
-}
-
-impl Drop for PartialFile {
-    fn drop(&mut self) {
-        if is_at(&self.file, &self.partial) {
-            fs::remove_file(&self.partial).ok();
-        }
-    }
-}
-
-fn is_at(file: &File, path: &Path) -> bool {
-    let inode = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
-    inode(file.metadata()).is_some_and(|own| Some(own) == inode(fs::symlink_metadata(path)))
-}
-
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|_| Error::Closed)?
-}
-
-fn is_in_the_way(path: &Path) -> Error {
-    Error::Refused(format!(
-        "{} exists, and is no backup under this key: name another",
-        path.display()
-    ))
 }
 
 fn interrupted() -> Error {

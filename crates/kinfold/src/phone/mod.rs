@@ -2,6 +2,7 @@
 
 mod app_vault;
 mod backup;
+mod backup_file;
 mod data;
 mod events;
 mod home;
@@ -20,7 +21,8 @@ use kinfold_core::{Contact, Counters, Node, PeerKey};
 use parking_lot::Mutex;
 
 use self::app_vault::AppVault;
-pub use self::backup::{BackingUp, Restoring, new_backup_key, read_backup_start};
+pub use self::backup::{BackingUp, Restoring, new_backup_key};
+pub use self::backup_file::{BackupFile, read_backup_start};
 pub use self::events::{Events, Notice};
 pub(crate) use self::home::{Home, LIST_FILE};
 pub use self::options::PhoneOptions;

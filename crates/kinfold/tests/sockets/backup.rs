@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use kinfold::{Error, Phone, PhoneOptions, Scope, new_backup_key};
+use kinfold::{BackupFile, Error, Phone, PhoneOptions, Scope, new_backup_key};
 
 #[tokio::test]
 async fn a_backup_replaces_only_its_own_file_and_only_when_it_is_whole() {
@@ -33,4 +33,28 @@ async fn a_backup_replaces_only_its_own_file_and_only_when_it_is_whole() {
     assert_eq!(new.restore(&key, &path).await, Ok(made));
     let versions = new.get(&"photo".into(), Scope::Latest).await.unwrap();
     assert!(new.read(&versions[0]).await.unwrap() == vec![7; 1_500_000]);
+}
+
+#[test]
+fn a_backup_does_not_replace_a_file_that_has_come_since_it_began() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("file");
+    let file = BackupFile::open(&path).unwrap();
+    file.write(b"older").unwrap();
+    fs::write(&path, "newer").unwrap();
+    assert!(matches!(file.finish(), Err(Error::Refused(_))));
+    assert_eq!(fs::read(&path).unwrap(), b"newer");
+}
+
+#[test]
+fn only_what_a_backup_may_have_left_gives_way_to_the_next() {
+    let dir = tempfile::tempdir().unwrap();
+    let [path, partial] = ["file", "file.partial"].map(|it| dir.path().join(it));
+    for left in [vec![0; 5000], new_backup_key().unwrap().header()] {
+        fs::write(&partial, left).unwrap();
+        BackupFile::open(&path).unwrap();
+    }
+    fs::write(&partial, "milk").unwrap();
+    assert!(matches!(BackupFile::open(&path), Err(Error::Refused(_))));
+    assert_eq!(fs::read(&partial).unwrap(), b"milk");
 }
