@@ -7,4 +7,4 @@
 **Cure.** The generator drops the decorator, and `replace` raises. Each record has its own `__init__`, `__eq__` and `__str__`, so the decorator gave only a `repr` with no fields.
 Declaring the fields would make `replace` work, but needs the generator to parse each signature. That was not tried.
 
-**Open.** Comparing a record with another type raises `AttributeError`, and a `Key` cannot be hashed.
+Records have since got their own `__eq__`, `__hash__` and `__repr__`, which `Records` in `test_bindings.py` tests.

@@ -118,15 +118,37 @@ def _uniffi_note_fork() -> None:
 os.register_at_fork(after_in_child=_uniffi_note_fork)
 
 
-def _uniffi_use_object(clone: typing.Callable[..., int], handle: int) -> object:
-    if _uniffi_is_forked:
-        raise KinfoldError.Closed()
-    return _uniffi_rust_call(clone, handle)
+class _UniffiHandle:
+    """Owns the address of an object in Rust. Copies of the object share it, and it stays in its process.
 
+    Every method of an object begins by cloning it, so that is where a forked child is stopped.
+    """
 
-def _uniffi_free_object(free: typing.Callable[..., None], handle: int) -> None:
-    if not _uniffi_is_forked:
-        _uniffi_rust_call(free, handle)
+    def __init__(self, kind: str, address: int) -> None:
+        self._kind, self._address = kind, address
+        self._clone = getattr(_UniffiLib, f"uniffi_kinfold_ffi_fn_clone_{kind}")
+        self._free = getattr(_UniffiLib, f"uniffi_kinfold_ffi_fn_free_{kind}")
+
+    def clone(self, kind: str) -> object:
+        if kind != self._kind:
+            raise TypeError(f"expected {kind}, found {self._kind}")
+        # Another object's finaliser may make a call after this one's has run.
+        if _uniffi_is_forked or not self._address:
+            raise KinfoldError.Closed()
+        return _uniffi_rust_call(self._clone, self._address)
+
+    def __del__(self) -> None:
+        address, self._address = self._address, 0
+        if address and not _uniffi_is_forked:
+            _uniffi_rust_call(self._free, address)
+
+    def __deepcopy__(self, memo: object) -> object:
+        return self
+
+    def __reduce_ex__(self, protocol: typing.SupportsIndex) -> typing.NoReturn:
+        raise TypeError(
+            f"cannot pickle this {self._kind}: it works only in the process that made it"
+        )
 
 
 async def _uniffi_rust_call_async(

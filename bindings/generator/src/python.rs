@@ -20,7 +20,7 @@ const LISTED: [(&str, &str); 3] = [
 
 pub fn amend(code: &str) -> String {
     let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
-    quicken_listings(&close_in_forks(&give_value_methods(&code)))
+    quicken_listings(&own_handles(&give_value_methods(&code)))
 }
 
 /// UniFFI calls records and variants dataclasses, but declares no fields. `dataclasses.replace`
@@ -31,14 +31,31 @@ fn give_value_methods(code: &str) -> String {
     [helpers, include_str!("records.py"), "\n\n", INTERFACE, interface].concat()
 }
 
-/// Every method of an object begins by cloning its handle, so that is where a forked child is stopped.
-fn close_in_forks(code: &str) -> String {
-    [("clone", "use"), ("free", "free")].iter().fold(code.into(), |code, (step, guard)| {
-        let function = format!("(_UniffiLib.uniffi_kinfold_ffi_fn_{step}_");
-        let call = format!("_uniffi_rust_call{function}");
-        assert!(code.contains(&call), "UniFFI's Python has changed");
-        code.replace(&call, &format!("_uniffi_{guard}_object{function}"))
-    })
+/// UniFFI's objects hold a bare address, which each copy would free. They get the `_UniffiHandle` of calls.py.
+fn own_handles(code: &str) -> String {
+    let object = pattern(concat!(
+        r"(?s)    def __del__\(self\):\n        # In case of partial[^(]*\([^(]*",
+        r"\(_UniffiLib\.uniffi_kinfold_ffi_fn_free_(\w+), handle\).*?inst\._handle = handle\n",
+    ));
+    let owned = r#"    def _uniffi_clone_handle(self):
+        return self._handle.clone("$1")
+
+    # Python puts the class's name in this one, so that no method takes another class's object for `self`.
+    __clone_handle = _uniffi_clone_handle
+
+    @classmethod
+    def _uniffi_make_instance(cls, handle):
+        inst = cls.__new__(cls)
+        inst._handle = _UniffiHandle("$1", handle)
+"#;
+    assert!(object.is_match(code), "UniFFI's Python has changed");
+    let code = object.replace_all(code, owned);
+    assert!(
+        !code.contains("(_UniffiLib.uniffi_kinfold_ffi_fn_free_"),
+        "an object has a bare address"
+    );
+    code.replace("_handle: ctypes.c_uint64", "_handle: _UniffiHandle")
+        .replace("self._uniffi_clone_handle()", "self.__clone_handle()")
 }
 
 /// Appends quicker readers, and fails if the records are no longer what those expect.
