@@ -23,6 +23,8 @@ pub(in crate::node) struct TopicEvidence {
     /// Heads that it lacks too, and that each peer has named and then left out, as after damage to
     /// its disk. They exist all the same. The last of each log is enough.
     withdrawn: BTreeMap<(PeerKey, LogId), Head>,
+    /// The guardians that say that they have lost facts, which this phone lacks too.
+    behind: Vec<PeerKey>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
     /// What it lacked was room on its disk, and not under a limit.
@@ -127,6 +129,30 @@ impl Net {
             let heads = journal.not_held(&mut env.rows, &heads)?;
             withdrawn
                 .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
+        }
+        Ok(())
+    }
+
+    /// Notes with whom it proves nothing to be level. Other peers still count, since what those guardians
+    /// have lost may be gone for good.
+    pub(in crate::node) fn review_behind(
+        &mut self,
+        env: &mut Env,
+        journal: &Journal,
+    ) -> Result<()> {
+        let Some(Topic { channels, evidence, .. }) = self.topics.get_mut(&journal.id) else {
+            return Ok(());
+        };
+        evidence.behind.clear();
+        for seat in &journal.epoch.circle.guardians {
+            let peers = channels.iter().map(|it| it.reader.peer);
+            if peers.chain(evidence.parted.map(|it| it.0)).any(|it| it == seat.phone())
+                && let Some(needs) = journal.needs_of(&mut env.rows, seat.key)?
+                && !journal.still_needed(&mut env.rows, &needs)?.is_empty()
+            {
+                evidence.behind.push(seat.phone());
+                evidence.parted.take_if(|it| it.0 == seat.phone());
+            }
         }
         Ok(())
     }
@@ -300,7 +326,10 @@ impl Net {
         if link.frame_ms.is_none() {
             return Some(self.state_unmet(env, peer));
         }
-        let level = self.state_of_equal(env, id, topic, channel);
+        let level = match topic.evidence.behind.contains(&peer) {
+            true => PeerState::Failed(Cause::Missing),
+            false => self.state_of_equal(env, id, topic, channel),
+        };
         let is_invited = self.is_only_invited(env, id);
         Some(match channel.trouble {
             _ if channel.is_at_work() => PeerState::Working,
