@@ -14,6 +14,7 @@ mod log;
 mod output;
 mod settings;
 mod source;
+mod spool;
 mod stop;
 
 use std::process::ExitCode;

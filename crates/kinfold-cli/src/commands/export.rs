@@ -8,9 +8,11 @@ use kinfold::{Entry, Key, Scope, Version};
 use serde_json::json;
 
 use super::data::{Reading, why_outdated};
+use super::snapshot::Snapshot;
 use super::values::{self, PAGE_ENTRIES};
 use crate::arguments::Globals;
 use crate::control::Client;
+use crate::control::pages::Query;
 use crate::destination::{ASIDE, AsideList, Destination, Why, prepare_for_batches};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
@@ -34,8 +36,10 @@ impl Export {
         prepare_for_batches();
         let mut phone = globals.phone()?;
         let prefix = self.reading.context.key(&self.prefix);
-        let (mut outdated, mut after) = (why_outdated(&mut phone)?, None);
-        let mut page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
+        let mut outdated = why_outdated(&mut phone)?;
+        let query =
+            Query { prefix: prefix.clone(), scope: self.reading.scope(), is_pending: false };
+        let mut snapshot = Snapshot::take(&mut phone, globals, query)?;
         let mut other_contexts = phone.contexts_within(self.reading.scope())?;
         other_contexts.retain(|context| *context != prefix.context);
 
@@ -44,9 +48,7 @@ impl Export {
         let mut destination = Destination::open(&self.dir, self.overwrite, &globals.home()?)?;
         loop {
             outdated = outdated.or(why_outdated(&mut phone)?);
-            if page.is_empty() {
-                break;
-            }
+            let Some(page) = snapshot.next(&mut phone)? else { break };
             let mut write = |phone: &mut Client, all: Vec<((&Key, bool), Version)>| {
                 bar.inc_length(all.iter().map(|(_, version)| version.bytes).sum());
                 values::read_each(phone, all, |(key, preferred), version, mut value| {
@@ -79,7 +81,6 @@ impl Export {
                     write(&mut phone, earlier.into_iter().map(|it| ((key, false), it)).collect())?;
                 }
             }
-            page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
         }
         bar.finish_and_clear();
         let unreadable = destination.unreadable();

@@ -1,21 +1,19 @@
 //! `list`, which holds one page of keys at a time.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, Write};
 
 use kinfold::{Entry, Key, Version};
 use serde_json::json;
-use tempfile::SpooledTempFile;
 
 use super::data::{Reading, VERSION_DIGITS, hint_if_outdated, saved_when, version_json};
+use super::snapshot::Snapshot;
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
 use crate::control::Client;
-use crate::control::pending::Page;
+use crate::control::pages::Query;
 use crate::failure::Result;
 use crate::output::{json_line, table, word};
-
-/// A longer listing waits in a file without a name.
-const SPOOL_MEMORY_BYTES: usize = 4 << 20;
+use crate::spool::Spool;
 
 #[derive(clap::Args)]
 pub struct List {
@@ -47,46 +45,28 @@ struct Listing<W> {
 impl List {
     pub fn run(self, globals: &Globals) -> Result<()> {
         let mut phone = globals.phone()?;
-        let out = spool(globals)?;
+        let out = Spool::new(globals.home()?);
         let (is_json, is_long) = (globals.output.json, self.long);
         let mut listing =
             Listing { out, is_json, is_long, keys: 0, rows: Vec::new(), has_header: false };
-        self.list(&mut phone, &mut listing)?;
+        let (prefix, scope) = (self.reading.context.key(&self.prefix), self.reading.scope());
+        let query = Query { prefix, scope, is_pending: self.pending };
+        let mut snapshot = Snapshot::take(&mut phone, globals, query)?;
+        while let Some(page) = snapshot.next(&mut phone)? {
+            page.into_iter().try_for_each(|entry| listing.add(&mut phone, entry))?;
+        }
         if !is_json {
             hint_if_outdated(&mut phone, globals)?;
         }
         print_spool(phone, listing.finish()?)
     }
-
-    fn list(&self, phone: &mut Client, listing: &mut Listing<impl Write>) -> Result<()> {
-        let (prefix, scope) = (self.reading.context.key(&self.prefix), self.reading.scope());
-        let mut after = None;
-        loop {
-            let page = match self.pending {
-                true => phone.list_pending(prefix.clone(), after, PAGE_ENTRIES, scope)?,
-                false => {
-                    Page::of(phone.list(prefix.clone(), after, PAGE_ENTRIES, scope)?, PAGE_ENTRIES)
-                }
-            };
-            page.entries.into_iter().try_for_each(|entry| listing.add(phone, entry))?;
-            let Some(next) = page.next else { return Ok(()) };
-            after = Some(next);
-        }
-    }
-}
-
-/// Where a listing waits until it is whole.
-pub(super) fn spool(globals: &Globals) -> Result<BufWriter<SpooledTempFile>> {
-    Ok(BufWriter::new(tempfile::spooled_tempfile_in(SPOOL_MEMORY_BYTES, globals.home()?)))
 }
 
 /// Lets go of the phone first, since whoever reads the listing may run commands that need it.
-pub(super) fn print_spool(phone: Client, spool: BufWriter<SpooledTempFile>) -> Result<()> {
+pub(super) fn print_spool(phone: Client, spool: Spool) -> Result<()> {
     drop(phone);
-    let mut spool = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
-    spool.rewind()?;
     let mut out = io::stdout().lock();
-    Ok(io::copy(&mut spool, &mut out).and_then(|_| out.flush())?)
+    Ok(io::copy(&mut spool.into_reader(), &mut out).and_then(|_| out.flush())?)
 }
 
 impl<W: Write> Listing<W> {

@@ -25,6 +25,7 @@ pub mod running;
 pub mod service;
 mod service_import;
 pub mod sign_in;
+mod snapshot;
 pub mod space;
 pub mod stale;
 pub mod status;

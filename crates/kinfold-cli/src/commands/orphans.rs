@@ -8,12 +8,13 @@ use kinfold::{Key, Orphan};
 use serde_json::json;
 
 use super::data::saved_when;
-use super::list::{print_spool, spool};
+use super::list::print_spool;
 use super::values::{PAGE_ENTRIES, Saves, next_step};
 use crate::arguments::Globals;
 use crate::control::{Choice, Client};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, json_line, table, word};
+use crate::spool::Spool;
 
 /// A message names at most this many keys.
 const NAMED_KEYS_MAX: usize = 20;
@@ -46,7 +47,8 @@ impl Orphans {
             drop(phone);
             return globals.output.show(report);
         }
-        let (mut out, mut is_first, is_json) = (spool(globals)?, true, globals.output.json);
+        let (mut out, mut is_first, is_json) =
+            (Spool::new(globals.home()?), true, globals.output.json);
         out.write_all(if is_json { b"{\"orphans\":[" } else { b"" })?;
         self.for_each_page(&mut phone, |_, page| {
             let text = match is_json {

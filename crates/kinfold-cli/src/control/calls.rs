@@ -8,7 +8,7 @@ use kinfold::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::pending::{self, Page};
+use super::pages::{Amendments, Page, Query};
 use super::{Client, PIECE_BYTES, STREAMED_BYTES, encode};
 use crate::failure::{Kind, Result};
 
@@ -183,15 +183,17 @@ calls! { session, phone;
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
         phone.list(&from.context, &from.name, after.as_deref(), count, scope);
-    list_pending(from: Key, after: Option<String>, count: usize, scope: Scope) -> Page =
-        phone.call(move |node| pending::page(node, &from, after.as_deref(), count, scope));
+    page(query: Query, after: Option<String>, count: usize) -> Page =
+        phone.call_to_read(move |node| query.page(node, after.as_deref(), count));
+    amendments(query: Query, since: ChangeToken, count: usize) -> Option<Amendments> =
+        phone.call_to_read(move |node| query.amendments(node, &since, count));
     list_stale(after: Option<Key>, count: usize) -> Vec<Entry> =
         phone.list_stale(after.as_ref(), count);
     read_stale(version: Version, index: u64) -> Option<ByteBuf> =
-        phone.call(move |node| Ok(node.read_stale(&version, index)?.map(ByteBuf::from)));
+        phone.call_to_read(move |node| Ok(node.read_stale(&version, index)?.map(ByteBuf::from)));
     space() -> Space = phone.space();
     contexts() -> Vec<String> = phone.contexts();
-    contexts_within(scope: Scope) -> Vec<String> = phone.call(move |node| node.contexts_within(scope));
+    contexts_within(scope: Scope) -> Vec<String> = phone.contexts_within(scope);
     save_state(save: Head) -> SaveState = phone.save_state(&save);
 }
 
@@ -218,7 +220,8 @@ impl Call {
                 | Self::orphans { .. }
                 | Self::changes { .. }
                 | Self::list { .. }
-                | Self::list_pending { .. }
+                | Self::page { .. }
+                | Self::amendments { .. }
                 | Self::list_stale { .. }
                 | Self::export_chain { .. }
                 | Self::parcel_page { .. }
@@ -378,7 +381,7 @@ impl Session {
             });
             values.collect()
         };
-        self.phone.call(read).await
+        self.phone.call_to_read(read).await
     }
 
     async fn write(&mut self, bytes: ByteBuf) -> Result<()> {
@@ -413,7 +416,7 @@ impl Session {
             }
             Ok(Part { next: Some(end), ..part })
         };
-        self.phone.call(read).await
+        self.phone.call_to_read(read).await
     }
 }
 

@@ -8,7 +8,7 @@ mod calls;
 mod client;
 mod door;
 mod host;
-pub mod pending;
+pub mod pages;
 
 pub use calls::{Choice, Part, Scrubbed};
 pub use client::Client;

@@ -107,6 +107,31 @@ fn a_longer_history_of_one_key_takes_an_export_little_more_memory() {
 }
 
 #[test]
+fn a_listing_of_several_pages_has_one_name_of_a_value_that_is_renamed_meanwhile() {
+    let mut world = World::draft();
+    save_each(
+        &world,
+        Vec::from_iter((0..6_000).map(|it| (Key::new("", format!("m{it}")), vec![]))),
+    );
+    world.ok(OWNER, &["put", "a", "photo"]);
+    world.start(OWNER).unwrap();
+    std::thread::scope(|scope| {
+        let renames = scope.spawn(|| {
+            for [from, to] in [["a", "z"], ["z", "a"]].repeat(40) {
+                world.ok(OWNER, &["rename", from, to]);
+            }
+        });
+        while !renames.is_finished() {
+            let keys = world.ok(OWNER, &["list"])["keys"].take();
+            let names = keys.as_array().unwrap().iter().map(|it| it["key"].as_str().unwrap());
+            let names = Vec::from_iter(names);
+            assert!(names.is_sorted());
+            assert_eq!(names.len(), 6_001);
+        }
+    });
+}
+
+#[test]
 fn an_export_goes_on_past_its_first_page() {
     let (world, folder) = (World::draft(), tempfile::tempdir().unwrap());
     save_many(&world, 2_050, 1);
