@@ -3,11 +3,13 @@
 import array
 import asyncio
 import base64
+import copy
 import dataclasses
 import itertools
 import json
 import multiprocessing
 import os
+import pickle
 import shutil
 import subprocess
 import sys
@@ -85,7 +87,29 @@ class Care(OnePhone):
             await self.owner.take_revocation("kinfold-revocation-abc")
 
 
+class Copies(OnePhone):
+    async def test_a_copy_shares_its_object_and_none_leaves_the_process(self) -> None:
+        upload = await self.owner.begin_put(NOTE)
+        for it in self.owner, upload:
+            self.assertRaisesRegex(TypeError, "cannot pickle", pickle.dumps, it)
+        for make in copy.copy, copy.deepcopy:
+            await make(self.owner).put(NOTE, b"v")
+            await make(upload).write(b"v")
+        await upload.finish()
+        self.assertEqual(await self.owner.value(NOTE, Scope.LATEST), b"vv")
+
+    async def test_a_method_takes_no_object_of_another_class(self) -> None:
+        with self.assertRaises(AttributeError):
+            kinfold.Upload.cancel(self.owner)  # type: ignore[arg-type]
+
+
 class Data(OnePhone):
+    async def test_a_refused_put_many_saves_nothing(self) -> None:
+        items = [kinfold.Item(key=key, value=b"v") for key in (NOTE, Key(name=""))]
+        with self.assertRaises(KinfoldError.Invalid):
+            await self.owner.put_many(items)
+        self.assertEqual(await self.owner.get(NOTE, Scope.LATEST), [])
+
     async def test_values_and_names_cross_unchanged(self) -> None:
         for size in (0, 1, 65_535, 65_536, 65_537, 200_000):
             key, value = Key(name=f"naïve\0🙂 {size}", context="größe"), os.urandom(size)

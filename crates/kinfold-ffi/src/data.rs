@@ -67,10 +67,11 @@ impl Phone {
 
     /// Saves many values, in order, for the price of one disk sync.
     ///
-    /// It is not a transaction: if an item is refused its error is thrown, and the rest are saved.
+    /// If an item is refused, its error is thrown and none is saved. That may end the uploads under way.
+    /// Unlike the changes of `apply`, they settle one by one.
     pub async fn put_many(&self, items: Vec<Item>) -> Result<Vec<SaveId>> {
         let items = items.into_iter().map(|item| (item.key, item.value.0)).collect();
-        Ok(self.0.put_many(items).await?.into_iter().collect::<Result<_, _>>()?)
+        Ok(self.0.put_all(items).await?)
     }
 
     /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
@@ -117,7 +118,7 @@ impl Phone {
             };
             versions.first().map(|version| node.read(version)).transpose()
         };
-        Ok(self.0.call(read).await?.map(Bytes))
+        Ok(self.0.call_to_read(read).await?.map(Bytes))
     }
 
     /// The versions of a key, the preferred one first. There are none if it is absent.

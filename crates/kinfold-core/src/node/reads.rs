@@ -149,13 +149,16 @@ impl Node {
         })
     }
 
-    /// A read by the app, which shows that the device is in use (R17).
+    /// A read by the app, which shows that the device is in use (R17). A full disk does without the note,
+    /// which only delays a release.
     pub(super) fn reading<T>(
         &mut self,
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
         self.inspecting(|node, journal| {
-            node.env.note_use(journal)?;
+            if !node.env.is_disk_full() {
+                node.env.note_use(journal)?;
+            }
             read(node, journal)
         })
     }

@@ -146,11 +146,74 @@ fn a_disk_that_fills_amid_a_wake_shows_all_that_it_has_stored() {
 }
 
 #[test]
-#[should_panic(expected = "the read fails")]
-fn known_issue_a_disk_that_fills_before_a_wake_has_stored_its_news_fails_no_read() {
-    with_a_disk_that_fills_amid_a_wake(false)
-        .get(OWNER, "note", Scope::Settled)
-        .expect("the read fails");
+fn a_read_that_fails_with_the_news_of_a_wake_works_once_the_node_is_opened_again() {
+    let mut world = with_a_disk_that_fills_amid_a_wake(false);
+    assert_eq!(world.get(OWNER, "note", Scope::Settled), Err(DiskError::Full.into()));
+    // The library does this within the call.
+    world.restart(OWNER);
+    world.get(OWNER, "note", Scope::Settled).expect("the read fails");
+}
+
+/// From now on the phone is offline, on a disk that it knows to be full.
+fn fill_disk(world: &mut World, phone: usize) {
+    world.run_for(60_000);
+    world.only(&[]);
+    world.peers[phone].node.as_mut().unwrap().set_free_bytes(Some(0));
+    world.peers[phone].disk.set_full(true);
+    world.peers[phone].backs_off = true;
+}
+
+#[test]
+fn a_full_disk_fails_no_read_while_a_compaction_waits() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    world.put(OWNER, "note", b"new");
+    world.run();
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    let compaction = world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(world.done(OWNER, compaction));
+    fill_disk(&mut world, SECOND);
+    assert_eq!(world.get(SECOND, "note", Scope::Settled).expect("the read fails"), [b"new"]);
+}
+
+#[test]
+fn a_friend_with_a_full_disk_shows_the_roster_that_its_last_wake_brought() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+    let friends = world.enlist(OWNER, Role::Friend, &[NEW]);
+    let holders = Holders { threshold: 3, guardians, friends, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    world.only(&Vec::from_iter(0..PHONES));
+    world.propose(OWNER, Operation::Rotate);
+    fill_disk(&mut world, NEW);
+    assert_eq!(world.status(NEW).epoch, Some(1));
+}
+
+#[test]
+fn a_guardian_that_names_facts_which_it_has_lost_lets_nobody_catch_up_without_them() {
+    let mut world = World::new(0);
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    world.peers[2].disk.wipe();
+    world.restart(2);
+    let is_caught_up = |world: &mut World, phones: &[usize]| {
+        world.only(&[]);
+        world.only(phones);
+        world.run_for(60_000);
+        world.call(SECOND, |node| Ok(node.outcome().shortfalls.is_empty())).unwrap()
+    };
+    assert!(!is_caught_up(&mut world, &[SECOND, 2]));
+    assert!(world.status(SECOND).members.iter().any(|it| it.trouble == Some(Trouble::DataLost)));
+    assert!(!is_caught_up(&mut world, &[SECOND, 2]));
+    assert!(is_caught_up(&mut world, &[SECOND, 2, 3]));
+    assert!(is_caught_up(&mut world, &[SECOND, 2]));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use kinfold_core::limits::CALLS_BYTES_MAX;
-use kinfold_core::{Busy, PeerKey};
+use kinfold_core::{Busy, DiskError, Node, PeerKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -135,6 +135,25 @@ impl Handle {
             })
         })));
         result.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// The same for a call that only reads. If the disk is too full for what shared its flush, it runs once
+    /// more, alone, on what is stored.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        place: Place,
+        read: impl Fn(&mut Node) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (read, (reply, mut result)) = (Arc::new(read), oneshot::channel());
+        let first = read.clone();
+        match self.call(Some(place), move |driver| first(driver.node()?)).await {
+            Err(Error::Disk(DiskError::Full)) => {}
+            result => return result,
+        }
+        // The answer goes by itself, so that no later call of the batch fails it.
+        let again = move |driver: &mut Driver| Ok(reply.send(driver.read_alone(&*read)).is_ok());
+        self.call(Some(self.await_place(0).await?), again).await.ok();
+        result.try_recv().unwrap_or(Err(Error::Closed))
     }
 
     /// The same for a call that saves. Once it has run, a failure may or may not undo that.

@@ -107,6 +107,44 @@ impl Driver {
         }
     }
 
+    /// Runs `read` in a batch of its own, as on a full disk. A node that such a disk has failed is opened at once.
+    fn read_alone<T>(&mut self, read: impl Fn(&mut Node) -> Result<T>) -> Result<T> {
+        self.flush();
+        if let Err(Down::Failed { error: DiskError::Full, retry }) = &mut self.node {
+            *retry = Instant::now();
+            self.reopen_if_due();
+        }
+        let free_bytes = self.home.free_bytes();
+        let node = self.node()?;
+        node.set_free_bytes(Some(0));
+        let result = read(node);
+        node.set_free_bytes(free_bytes);
+        let value = result.inspect_err(|error| self.check(error))?;
+        self.flush();
+        self.node().map(|_| value)
+    }
+
+    /// Makes a save for each of `items`, or else none. No save can be taken back, so if a later one is refused
+    /// the node goes without a flush, as in a crash, and is opened again.
+    pub fn save_all<I, T>(
+        &mut self,
+        items: &[I],
+        save: impl Fn(&mut Node, &I) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        if items.len() > 1 {
+            self.flush();
+        }
+        let (node, mut saves) = (self.node()?, Vec::new());
+        match items.iter().try_for_each(|item| save(node, item).map(|it| saves.push(it))) {
+            Ok(()) => Ok(saves),
+            Err(error) if saves.is_empty() || matches!(error, Error::Disk(_)) => Err(error),
+            Err(error) => {
+                self.open_afresh("saves were taken back");
+                Err(error)
+            }
+        }
+    }
+
     /// Closes the node, and lets go of the home even if that fails.
     pub fn suspend(&mut self) -> Result<()> {
         self.flush();
@@ -163,10 +201,15 @@ impl Driver {
     /// Opens the node again at once if a move has replaced its vault. It has committed all before.
     pub fn reopen_if_spent(&mut self) {
         if self.node.as_ref().is_ok_and(|live| live.node.is_spent()) {
-            let error = DiskError::Failed("a move has replaced the vault".into());
-            self.node = Err(Down::Failed { error, retry: Instant::now() });
-            self.reopen_if_due();
+            self.open_afresh("a move has replaced the vault");
         }
+    }
+
+    /// Drops the node with all that it has not flushed, and opens it again at once.
+    fn open_afresh(&mut self, why: &str) {
+        let error = DiskError::Failed(why.into());
+        self.node = Err(Down::Failed { error, retry: Instant::now() });
+        self.reopen_if_due();
     }
 
     /// Puts the signed list of relays among what a move carries.

@@ -80,7 +80,7 @@ impl Phone {
     pub async fn begin_backup(&self, key: &BackupKey, replaced: &[u8]) -> Result<BackingUp> {
         let (key, start) =
             (key.clone(), replaced[..replaced.len().min(BACKUP_START_BYTES)].to_vec());
-        let state = Some(self.call(move |node| node.begin_backup(&key, &start)).await?);
+        let state = Some(self.call_to_read(move |node| node.begin_backup(&key, &start)).await?);
         Ok(BackingUp(Steps { phone: self.clone(), state }))
     }
 

@@ -16,6 +16,7 @@ const READ_CHUNKS: usize = (1 << 20) / CHUNK_BYTES;
 
 impl Phone {
     forward! {
+        by call_to_read;
         /// A key's values: none if it is absent, and several after concurrent puts.
         fn get(key: &Key, scope: Scope) -> Vec<Version>;
         /// A whole value. [`Self::read_to`] needs less memory.
@@ -61,7 +62,7 @@ impl Phone {
 
     /// Saves values in order with one flush, and gives a result for each.
     pub async fn put_many(&self, items: Vec<(Key, Vec<u8>)>) -> Result<Vec<Result<Head>>> {
-        let bytes = items.iter().map(|(key, value)| key.name.len() + value.len()).sum();
+        let bytes = bytes_of(&items);
         let put = move |driver: &mut Driver| {
             let node = driver.node()?;
             let put = |(key, value): (Key, Vec<u8>)| match node.put(&key, &value) {
@@ -71,6 +72,17 @@ impl Phone {
             items.into_iter().map(put).collect()
         };
         self.handle.save(self.handle.place(bytes)?, put).await
+    }
+
+    /// The same, but if one is refused none is saved. Unless that is for its key, or it is the first, the phone
+    /// is opened again, which ends its uploads. Unlike those of [`Self::apply`], the saves settle one by one.
+    pub async fn put_all(&self, items: Vec<(Key, Vec<u8>)>) -> Result<Vec<Head>> {
+        let place = self.handle.place(bytes_of(&items))?;
+        let put = move |driver: &mut Driver| {
+            items.iter().try_for_each(|(key, _)| driver.node()?.begin_put(key).map(drop))?;
+            driver.save_all(&items, |node, (key, value)| node.put(key, value))
+        };
+        self.handle.save(place, put).await
     }
 
     /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
@@ -127,8 +139,8 @@ impl Phone {
         let (mut index, mut bytes) = (0, 0);
         loop {
             let wanted = version.clone();
-            let read = move |driver: &mut Driver| read_block(driver.node()?, &wanted, index);
-            let chunks = self.handle.call(Some(place), read).await?;
+            let read = move |node: &mut Node| read_block(node, &wanted, index);
+            let chunks = self.handle.read(place, read).await?;
             for chunk in &chunks {
                 writer.write_all(chunk).await.map_err(cannot("write the value"))?;
                 bytes += chunk.len() as u64;
@@ -154,7 +166,8 @@ impl Phone {
     ) -> Result<Vec<Entry>> {
         let (context, prefix) = (context.to_owned(), prefix.to_owned());
         let after = after.map(str::to_owned);
-        self.call(move |node| node.list(&context, &prefix, after.as_deref(), count, scope)).await
+        self.call_to_read(move |node| node.list(&context, &prefix, after.as_deref(), count, scope))
+            .await
     }
 
     /// Like [`Self::list`] in the context of `prefix`, but only keys with a save that is not acknowledged.
@@ -167,14 +180,15 @@ impl Phone {
         scope: Scope,
     ) -> Result<(Vec<Entry>, Option<String>)> {
         let (prefix, after) = (prefix.clone(), after.map(str::to_owned));
-        self.call(move |node| node.list_pending(&prefix, after.as_deref(), count, scope)).await
+        self.call_to_read(move |node| node.list_pending(&prefix, after.as_deref(), count, scope))
+            .await
     }
 
     /// Up to `count` keys whose values or save states may differ from those at `since`. It costs what has
     /// changed. Read the keys after this call, and then keep its token for the next.
     pub async fn changes(&self, since: Option<&ChangeToken>, count: usize) -> Result<Changes> {
         let since = since.cloned();
-        self.call(move |node| node.changes(since.as_ref(), count)).await
+        self.call_to_read(move |node| node.changes(since.as_ref(), count)).await
     }
 
     /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer
@@ -186,12 +200,12 @@ impl Phone {
         count: usize,
     ) -> Result<Vec<Version>> {
         let key = key.clone();
-        self.call(move |node| node.history(&key, after.as_ref(), count)).await
+        self.call_to_read(move |node| node.history(&key, after.as_ref(), count)).await
     }
 
     /// Up to `count` orphans, in pages as [`Self::history`] has them.
     pub async fn orphans(&self, after: Option<Head>, count: usize) -> Result<Vec<Orphan>> {
-        self.call(move |node| node.orphans(after.as_ref(), count)).await
+        self.call_to_read(move |node| node.orphans(after.as_ref(), count)).await
     }
 
     /// Waits until a save is no longer pending: acknowledged, or else orphaned or lost. It does
@@ -217,4 +231,8 @@ fn read_block(node: &mut Node, version: &Version, first: u64) -> Result<Vec<Vec<
     let indexes = (first..).take(READ_CHUNKS);
     let chunks = indexes.map_while(|index| node.read_chunk(version, index).transpose());
     chunks.collect::<Result<_>>()
+}
+
+fn bytes_of(items: &[(Key, Vec<u8>)]) -> usize {
+    items.iter().map(|(key, value)| key.name.len() + value.len()).sum()
 }

@@ -197,6 +197,14 @@ impl Phone {
         self.handle.call(Some(place), |driver| call(driver.node()?)).await
     }
 
+    /// Like [`Self::call`], for calls that only read. A full disk does not fail them, but may run them twice.
+    pub async fn call_to_read<T: Send + 'static>(
+        &self,
+        read: impl Fn(&mut Node) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.handle.read(self.handle.place(0)?, read).await
+    }
+
     /// Finishes the calls that wait, and returns once the home folder is free.
     pub async fn close(&self) -> Result<()> {
         self.handle.close().await
@@ -209,10 +217,10 @@ impl Phone {
 }
 
 /// Defines methods that run the node's call of the same name. Borrowed arguments are copied
-/// for the node's thread.
+/// for the node's thread. `by` names the method that carries them.
 macro_rules! forward {
-    ($($(#[$doc:meta])* fn $name:ident($($argument:tt)*) -> $result:ty;)*) => {
-        $(forward!(@method [$(#[$doc])*] $name [] [] [] [$($argument)*] $result);)*
+    (by $call:ident; $($(#[$doc:meta])* fn $name:ident($($argument:tt)*) -> $result:ty;)*) => {
+        $(forward!(@method [$call $(#[$doc])*] $name [] [] [] [$($argument)*] $result);)*
     };
     (@method $doc:tt $name:ident [$($declared:tt)*] [$($copy:tt)*] [$($passed:tt)*]
         [$argument:ident: &$type:ty $(, $($rest:tt)*)?] $result:ty) => {
@@ -225,12 +233,12 @@ macro_rules! forward {
         forward!(@method $doc $name [$($declared)* $argument: $type,] $copy
             [$($passed)* $argument,] [$($($rest)*)?] $result);
     };
-    (@method [$($doc:tt)*] $name:ident [$($declared:tt)*] [$($copy:tt)*] [$($passed:tt)*] []
+    (@method [$call:ident $($doc:tt)*] $name:ident [$($declared:tt)*] [$($copy:tt)*] [$($passed:tt)*] []
         $result:ty) => {
         $($doc)*
         pub async fn $name(&self, $($declared)*) -> $crate::Result<$result> {
             $($copy)*
-            self.call(move |node| node.$name($($passed)*)).await
+            self.$call(move |node| node.$name($($passed)*)).await
         }
     };
 }

@@ -11,10 +11,11 @@ impl Phone {
     /// and keys may be missing.
     pub async fn list_stale(&self, after: Option<&Key>, count: usize) -> Result<Vec<Entry>> {
         let after = after.cloned();
-        self.call(move |node| node.list_stale(after.as_ref(), count)).await
+        self.call_to_read(move |node| node.list_stale(after.as_ref(), count)).await
     }
 
     forward! {
+        by call_to_read;
         /// One chunk of a value from [`Self::list_stale`], or `None` past its end.
         fn read_stale(version: &Version, index: u64) -> Option<Vec<u8>>;
     }

@@ -440,3 +440,35 @@ async fn a_suspended_phone_frees_its_port_and_answers_there_again() {
     let hung_up = tokio::time::timeout(PATIENCE, visitor.read_to_end(&mut Vec::new())).await;
     assert!(hung_up.is_ok(), "nothing takes connections");
 }
+
+/// A vault whose disk is full for one write, once the flag is set.
+struct Filling(Box<dyn Vault>, Arc<AtomicBool>);
+
+impl Vault for Filling {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.load()
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        if self.1.swap(false, SeqCst) { Err(DiskError::Full) } else { self.0.store(blob) }
+    }
+}
+
+#[tokio::test]
+async fn a_read_does_not_fail_with_a_write_that_finds_the_disk_full() {
+    let (cluster, is_full) = (Cluster::start(0).await, Arc::new(AtomicBool::new(false)));
+    let vault = Filling(MemoryDisk::default().vault(), is_full.clone());
+    let options = PhoneOptions { vault: Some(Box::new(vault)), ..cluster.phone_options("ann") };
+    let (ann, note) = (Phone::open(options).await.unwrap(), Key::from("note"));
+    ann.create_identity().await.unwrap();
+    ann.put(&note, b"milk").await.unwrap();
+    for _ in 0..3 {
+        let (stalled, other) = (stall(&ann).await, Key::from("other"));
+        is_full.store(true, SeqCst);
+        let (put, read, ()) = tokio::join!(biased; ann.put(&other, b""), ann.get(&note, Scope::Latest), async {
+            drop(stalled)
+        });
+        assert_eq!(put, Err(Error::Unknown(Error::Disk(DiskError::Full).into())));
+        assert_eq!(read.expect("the read fails").len(), 1);
+    }
+}

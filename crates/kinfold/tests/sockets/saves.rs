@@ -201,3 +201,18 @@ async fn a_phone_outside_the_roster_gets_nothing() {
     assert_eq!(stranger.counters().await.unwrap().facts_stored, 0);
     assert!(stranger.get(&"note".into(), Scope::Latest).await.is_err());
 }
+
+#[tokio::test]
+async fn values_that_are_saved_all_or_none_take_no_other_save_with_them() {
+    let cluster = Cluster::start(0).await;
+    let mut options = cluster.phone_options("ann");
+    options.config.limits.journal_bytes_max = 1_000_000;
+    let (ann, note) = (Phone::open(options).await.unwrap(), kinfold::Key::from("note"));
+    ann.create_identity().await.unwrap();
+    let items = vec![(note.clone(), b"new".to_vec()), ("film".into(), vec![0; 2_000_000])];
+    let (old, refused) = tokio::join!(biased; ann.put(&note, b"old"), ann.put_all(items));
+    assert!(matches!(refused, Err(Error::Full { .. })), "{refused:?}");
+    let history = ann.history(&note, None, 9).await.unwrap();
+    assert_eq!(Vec::from_iter(history.iter().map(|it| it.save)), [old.unwrap()]);
+    assert_eq!(ann.put_all(vec![(note, Vec::new()); 2]).await.unwrap().len(), 2);
+}

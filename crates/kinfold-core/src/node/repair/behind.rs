@@ -10,9 +10,9 @@ impl Repairer<'_> {
     pub(in crate::node) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
         let was_behind = self.env.vault.record(journal.id)?.is_behind();
         let has_caught_up = was_behind && self.holds_all_remembered(journal)?;
+        // A device's operations, keys and saves rest on the commits that it holds, and no read may need a write.
+        self.remember_roster(journal)?;
         if self.env.own_journal() == Some(journal.id) {
-            // Its operations, its keys and its saves all rest on the commits that it holds.
-            self.bind_roster(journal)?;
             self.review_missing(journal, was_behind)?;
             if has_caught_up {
                 owner(self.env, self.net, self.state).doubt_index(journal)?;
@@ -35,8 +35,14 @@ impl Repairer<'_> {
         journal.try_commit(&mut self.env.rows)
     }
 
-    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
+    /// Whether a read may show its epoch. On a full disk that is only one which a wake has bound.
     pub(in crate::node) fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
+        let is_new = journal.root.chain > self.env.vault.record(journal.id)?.chain;
+        Ok(!(is_new && self.env.is_disk_full()) && self.remember_roster(journal)?)
+    }
+
+    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
+    fn remember_roster(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.env.vault.record(journal.id)?;
         if record.is_stale() || journal.root.chain < record.chain {
             return Ok(false);
