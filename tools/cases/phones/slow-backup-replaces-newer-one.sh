@@ -10,7 +10,7 @@ KEY=$(k a backup cloud/draft | jq -r .key) || die backup
 for _ in $(seq 500); do [ -S a/run/serve.sock ] && break; sleep 0.02; done
 # The first backup is only held so that it surely ends last. Any slow disk does the same.
 "$K" --home a --json --quiet backup cloud/draft "$KEY" > first 2>&1 & B=$!
-until ls -l /proc/$B/fd 2>/dev/null | grep -q "cloud/\(#\|.*partial\)"; do kill -0 $B 2>/dev/null || die "the backup was too quick"; done
+until readlink /proc/$B/fd/* | grep -q "cloud/\(#\|.*partial\)"; do kill -0 $B 2>/dev/null || die "the backup was too quick"; done
 kill -STOP $B; [ -s first ] && die "the backup was too quick"
 [ $CONTROL = 1 ] && { kill -CONT $B; wait $B; }                               # the trigger is that it is still at work
 k a put will "all to Ben" >/dev/null || die put
