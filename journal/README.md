@@ -124,7 +124,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Idle and silent connections](connections.md)
 - [Dialling each relay, or gateways](dialling-or-gateways.md)
 - [Gathering: fewer packets while the relays are behind](gathering.md)
-- [Importing separate relays into PostgreSQL](import.md), and [relays or PostgreSQL into cells](import-into-cells.md), for which it [claims them](claiming-old-relays.md)
+- [Importing separate relays into PostgreSQL](import.md), and [relays or PostgreSQL into cells](import-into-cells.md), which [vouches for nothing](imports-vouch-for-nothing.md), after [claims](claiming-old-relays.md) were tried
 - [Large values in a bucket](large-values-in-a-bucket.md)
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Objects that outlive their disk](objects-in-cells.md)

@@ -1,5 +1,7 @@
 # An import claims the old relays
 
+**Given up.** [No import vouches for anything now](imports-vouch-for-nothing.md), and only the bar is left. The code of this page is in 9aaeba79.
+
 **Problem.** An import [vouched](import-into-cells.md) for each mailbox that looked current in the old files. Four cases gave a wrong "caught up":
 
 | Case | What the old files did not show |
@@ -20,7 +22,7 @@ Take a tablet that slept through the last save, and wakes first. It brings the s
 | Check the stamps or heads that phones bring | None for the tablet | |
 | One guardian's `Filled` | None, since two of five may lack the save | |
 | A switch by which the operator vouches | None | It is the old rule under a new name. |
-| Each final import gives every partition a new generation | The four | In every migration, each person's wakes fail until three guardians have woken. It was built: [the patch](imports-vouch-for-nothing.patch) applies to 91021ce1. |
+| Each final import gives every partition a new generation | The four | In every migration, each person's wakes fail until three guardians have woken. It was built: the patch, in 1f96463d, applies to 91021ce1. |
 | **The import vouches only for old relays that it has claimed** | All but the cut log | It writes beside the old data, and PostgreSQL needs a few statements. |
 
 ## The rule
@@ -58,7 +60,7 @@ kills at renames, syncs and writes; `--lost` after a kill; and addresses that we
 - **A log that is cut between two records, or a disk that is put back in place, before the claim.** No release notes a clean stop. With the same cut, a relay of 0.9.0 that is simply started again gives the sleeping tablet the same wrong answer.
 - **A server that the claim does not reach:** the original of a copy, a relay before 0.7.0, or a lost service that took saves before it had claimed anything.
 
-Both are among the [limits of trust](../docs/guarantees.md#what-a-phone-cannot-tell). The rule has tests, and no model of its own. `slip/tests/gaps.rs` checks generations and witnesses.
+Both were listed as limits of trust. The rule has tests, and no model of its own. `slip/tests/gaps.rs` checks generations and witnesses.
 
 ## On a live service
 

@@ -73,19 +73,6 @@ sleep 15
 
 say "step 4"
 kill "${old_relays[@]}" && wait "${old_relays[@]}"
-service import --print-claim >claim.sql
-claim() {
-    for cell in 0 1; do
-        PGPASSWORD=$(cat sites/password) psql -X -f claim.sql >cell$cell.txt \
-            "postgresql://kinfold@$(host $cell a),$(host $cell b),$(host $cell c)/kinfold?target_session_attrs=primary"
-    done
-}
-claim
-timeout 8 "$old" relay --config sites/old-0.toml >/dev/null 2>>old.log &
-sleep 3
-say "a save through an old relay: $(on o2 put barred saved --wait --timeout 3 2>&1 | tail -1 | cut -c -200)"
-printf saved >saved-o2/barred
-wait $! || true
 for at in 0 1 2; do
     kill "${relays[at]}" && wait "${relays[at]}"
     sed -i "s/:2747$at/:2745$at/" cells/r$at/relay.toml && start $at && sleep 1
@@ -97,8 +84,10 @@ printf saved >saved-o1/meanwhile
 say "a wake meanwhile: $(on g1 sync --at-most 3s 2>&1 | tail -1 | cut -c -200)"
 say "step 5"
 "$old" service backup final.backup --config sites/old-0.toml
-say "a stale backup: $(service import earlier.backup --copy final --generations cell0.txt cell1.txt 2>&1 | tail -1)"
-before=$(grep -h '|' cell?.txt) && claim && [[ $before == "$(grep -h '|' cell?.txt)" ]]
+for cell in 0 1; do
+    PGPASSWORD=$(cat sites/password) psql -X -c 'select number, generation from kinfold.partitions' >cell$cell.txt \
+        "postgresql://kinfold@$(host $cell a),$(host $cell b),$(host $cell c)/kinfold"
+done
 service import final.backup --copy final --generations cell0.txt cell1.txt
 "$new" relay --config cells/r4/relay.toml --mark-bucket
 say "imported"

@@ -59,3 +59,19 @@ A model that wrote neither compared both with their forms before 20f0114a, and r
 - The test keeps every assertion, and adds one on the bar's README. The origin that it gives is the harder case, since the folder then passes for the original. The folder without it is in `a_folder_whose_bar_is_deleted_counts_as_a_copy`.
   Its bar is now made by hand, so that the import makes one is left to that new test and to the case.
 - The case still demands that all three old releases fail to start. It no longer starts a copy, which the manual no longer advises. `freed-relay-hides-the-services-save` demands that the freed folder gives no wrong answer.
+
+## No import vouches
+
+[The rule](../imports-vouch-for-nothing.md) ends the claims above. Nobody else has read these changes yet.
+
+| Was | Is |
+| --- | --- |
+| The first wake after a clean import succeeds, in both suites and in `three-old-relays-come-across` | The first two guardians' wakes must fail, and the third's succeed. The limits on uploads hold for all three. |
+| The same in `clean-import-fails-newcomers-sync`, `early-dial-outlasts-import` and `phones_go_from_two_old_keys_to_the_services_own_with_no_upload`, and in the set-up of three cases on lost services | Guardians wake first. |
+| `cut-log-outlasts-a-guardians-wake` | `cut-log-comes-in-as-current`, in which no guardian wakes first |
+| `an_import_is_current_only_if_all_its_pages_have_come` | `an_import_names_a_mailbox_that_lacks_a_page_and_makes_none_current` |
+| Three tests of which waits and journals can be vouched for | `a_journal_that_the_cell_has_founded_before_the_wait_ends_needs_a_quorum_too`, for all their orders |
+| The tests of claims, of `unproven` and of `--generations` | None, since those are gone. Every mailbox is now what they demanded of a doubtful one. The bar keeps its tests. |
+| A stale backup is refused under a claim | `an_earlier_backup_that_is_given_as_final_makes_nothing_current` |
+| After each kill of an import, a wake succeeds exactly if the wait has ended | It fails until the third guardian's. |
+| `a_stored_backup_of_the_first_format_restores` demands a whole mailbox from an empty bucket | It demands that the mailbox is named, and the same facts and statements. |

@@ -29,6 +29,7 @@ links.relay_down(0)
 listens["a0"] = links.contacts[0].split("@")[1]
 os.mkdir(f"{D}/service"), shutil.copy(f"{D}/r0/relay.key", f"{D}/service/service.key")
 describe(NAMES), must("init"), start_all(), take_over()
+wake(*GUARDIANS)
 need(save("ann", "later") and not any(wake(*GUARDIANS, "ann")), "the save is acknowledged")
 
 # That service is lost. The operator makes a new one, and says that it follows a loss.

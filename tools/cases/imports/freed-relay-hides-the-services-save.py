@@ -36,6 +36,7 @@ done = service("import", f"{D}/r0", "--relay", links.contacts[0])
 need(done.returncode == 0, done.stderr)
 
 links.K = OLD
+wake(*GUARDIANS)
 need(save("ann", "later") and not any(wake(*GUARDIANS, "ann")), "the save is acknowledged")
 if not CONTROL:
     kill(*NAMES)

@@ -7,7 +7,7 @@ for old in "$KINFOLD_090" "$KINFOLD_080" "$KINFOLD_070"; do
   rm -rf r0/data r0/relay.key.folder; need "the first start" "$(starts "$old")" yes
   op import r0 "${RELAYS[@]}" --quiet >/dev/null || exit 2
   [ -n "${CONTROL:-}" ] || want "$("$old" --version) starts" "$(starts "$old")" no
-  want "the claim after that" "$(op import r0 "${RELAYS[@]}" --quiet --json | jq .unproven)" null
+  want "the import after that" "$(op import r0 "${RELAYS[@]}" --quiet --json | jq .left_behind)" 0
   rm -r r0/data/mailboxes/origin.new
   want "it starts without the bar" "$(starts "$old")" yes
 done

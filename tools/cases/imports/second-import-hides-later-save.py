@@ -42,6 +42,7 @@ links.relay_down(0)
 listens["a0"] = links.contacts[0].split("@")[1]
 make_service()
 take_over()
+wake(*GUARDIANS)
 need(save("ann", "later") and not any(wake(*GUARDIANS, "ann")), "the save is acknowledged")
 kill(*NAMES)
 running.clear()

@@ -11,8 +11,9 @@ if [ -z "${CONTROL:-}" ]; then
   K=$NEW; mkdir bucket; EXTRA="settings.bucket.folder = \"$D/bucket\"" cell
   for i in 0 1 2; do relay_stop $i; op import r$i "${RELAYS[@]}" --quiet || exit 1; rm -r r$i/bucket; done; take_over 0 1 2; K=$KINFOLD_090
 fi
-sent() { [ "$(syncs "$1")" = 0 ] && jq '.traffic.sent_bytes < 50000' sync.out; }
-for h in g1 g2 g3 ann; do want "$h syncs, and sends little" "$(sent $h)" true; done
+sent() { [ "$(syncs "$1")" = "${2:-0}" ] && jq -n 'input.traffic.sent_bytes < 50000' sync.out; }
+[ -n "${CONTROL:-}" ] || for h in g1 g2; do want "$h waits for a quorum, and sends little" "$(sent $h 5)" true; done
+for h in g3 g1 g2 ann; do want "$h syncs, and sends little" "$(sent $h)" true; done
 want "the note" "$(state ann note)" acknowledged
 phone new; yes_to "$(ask new g1 ann)" g1 g2 g3
 for _ in 1 2 3 4 5; do wake new; for h in g1 g2 g3; do need "$h sends little" "$(sent $h)" true; done; done; wake new

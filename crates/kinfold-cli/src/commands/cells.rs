@@ -96,16 +96,20 @@ pub async fn restore(mut operator: Operator, file: &Path, globals: &Globals) -> 
     let Restored { backup, generation, incomplete } =
         operator.restore(file, progress(globals)).await?;
     let mailboxes = backup.tally.mailboxes;
+    if incomplete > 0 {
+        return Err(Kind::Refused.because(format!(
+            "{incomplete} of the {mailboxes} journals have not come back whole, and the rest are restored. Check that \
+             the service has the backup's bucket. Members upload again what stays missing"
+        )));
+    }
     let json = json!({
         "renewed": true, "generation": generation, "mailboxes": mailboxes, "incomplete": incomplete,
     });
-    let partly = format!("Of those, {incomplete} have not taken all that the backup had for them.");
     Ok(Report::new(json)
         .line(format!(
             "Restored {}, under a new generation.",
             counted(mailboxes as usize, "journal")
         ))
-        .lines((incomplete > 0).then_some(partly))
         .hint("Phones trust a mailbox again once a quorum of its guardians has woken."))
 }
 

@@ -153,6 +153,7 @@ fn phones_go_from_two_old_keys_to_the_services_own_with_no_upload() {
         rig.operate(&["import", file, &named[0], &named[1]]).unwrap();
         point(old.listen, rig.layout().relay(0), &old_dials);
     }
+    catch_up(&phones, &GUARDIANS);
     assert!(acknowledge(&phones, "photo") < PHOTO_BYTES as u64 / 2);
     assert_eq!(rig.metric(1, "tcp_connections_total"), 0);
 

@@ -28,7 +28,7 @@ pub enum Goal {
     Renew(u64),
     /// The service awaits the imports of these old relays, or has done so.
     Await(BTreeSet<PeerKey>),
-    /// It awaits this one no longer.
+    /// It awaits this one no longer. If it did, each partition has a new generation.
     StopAwaiting(PeerKey),
 }
 
@@ -287,11 +287,8 @@ impl Command {
             Goal::Staff(_) | Goal::Renew(_) if self.phase == Phase::Signed => {
                 return Ok(Err(Step::Done));
             }
-            Goal::Renew(_) => {
-                let holdings = layout.holdings_where(|_, it| (it.cell, self.next_number()));
-                return Ok(Ok(Plan { holdings, ..layout.plan().clone() }));
-            }
-            Goal::Await(keys) => return Ok(unless_present(layout.awaiting(keys, self.ballot.run))),
+            Goal::Renew(_) => return Ok(Ok(layout.renewed(self.next_number()))),
+            Goal::Await(keys) => return Ok(unless_present(layout.awaiting(keys))),
             Goal::StopAwaiting(key) => return layout.not_awaiting(*key).map(unless_present),
             Goal::Staff(staffing) => {
                 let plan = staffing.plan_after(layout)?;

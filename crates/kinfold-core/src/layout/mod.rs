@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::changes::Staffing;
 pub use self::command::{Command, Goal, Step};
-pub(crate) use self::imports::IMPORT_GENERATION;
 pub use self::imports::OldRelay;
 pub use self::kept::{Change, Kept, Reply, Request};
 pub use self::lock::{Ballot, Pledge};
@@ -234,6 +233,11 @@ impl Layout {
     /// The partitions that `cell` holds.
     pub fn partitions_of(&self, cell: Cell) -> impl Iterator<Item = Partition> + use<'_> {
         Partition::all().filter(move |partition| self.holding(*partition).cell == cell)
+    }
+
+    /// The plan in which each partition has this `generation`.
+    fn renewed(&self, generation: u64) -> Plan {
+        Plan { holdings: self.holdings_where(|_, it| (it.cell, generation)), ..self.plan().clone() }
     }
 
     /// The fewest holdings that give each partition the cell and the generation which `holder` returns.

@@ -235,11 +235,6 @@ impl Gaps {
         self.save(rows)
     }
 
-    /// Whether the journal's other mailboxes make up for all that it may lack.
-    pub fn is_only_downtime(&self) -> bool {
-        self.to_tell().worst.is_none_or(|gap| gap == Gap::Downtime)
-    }
-
     /// What the mailbox has kept of the last list that it has taken into account.
     pub fn placing(rows: &mut Rows) -> Result<Option<Placing>> {
         rows.get(&placing_row())

@@ -186,7 +186,10 @@ fn a_mailbox_that_has_gone_back_keeps_its_facts_and_alone_counts_as_lost_from_th
     let found = ids.map(|id| {
         let look = |_: &mut _, it: &mut super::mailbox::Replica| {
             let gaps = super::refill::Gaps::load(&mut it.rows, &mailboxes, id, now)?;
-            Ok((it.journal.fact_count(), gaps.is_only_downtime()))
+            Ok((
+                it.journal.fact_count(),
+                gaps.to_tell().worst.is_none_or(|it| it == crate::wire::Gap::Downtime),
+            ))
         };
         mailboxes.look_into(id, now, look).unwrap().unwrap()
     });

@@ -31,7 +31,7 @@ pub struct Restored {
     pub backup: Summary,
     /// That of every partition from now on.
     pub generation: u64,
-    /// The mailboxes that have not taken all that the file had for them.
+    /// The mailboxes that have not taken all that the file had for them, or name an object that the bucket lacks.
     pub incomplete: u64,
 }
 

@@ -53,8 +53,7 @@ impl Giver {
         if is_due { self.flush().await } else { Ok(Vec::new()) }
     }
 
-    /// Returns once two sites have synced all that was given. It returns the mailboxes that lack some of that, and so
-    /// have a `Lost` gap.
+    /// Returns once two sites have synced all that was given. It returns the mailboxes that lack some of that.
     pub async fn flush(&mut self) -> Result<Vec<JournalId>> {
         let (mut incomplete, mut since) = (BTreeSet::new(), None);
         while !self.gathered.is_empty() {

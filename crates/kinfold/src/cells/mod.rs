@@ -26,7 +26,7 @@ use kinfold_core::layout::Layout;
 pub use self::backup::Restored;
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::giving::Giver;
-pub use self::import::{Import, ImportNews, Imported, LeftBehind, Unproven};
+pub use self::import::{Import, ImportNews, Imported, LeftBehind};
 pub use self::options::CellsOptions;
 pub use self::state::CellState;
 pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};

@@ -62,7 +62,7 @@ pub(crate) use self::upgrade::Fenced;
 #[cfg(feature = "fuzzing")]
 pub use self::upgrade::service::fuzzing::OLD_BACKUP;
 #[cfg(feature = "relay")]
-pub(crate) use self::upgrade::service::{Generations, OldBackup, OldPartition, claim_sql};
+pub(crate) use self::upgrade::service::{OldBackup, OldPartition};
 use self::upgrade::{BORDER_FILE, Import};
 use crate::folder::{At, Folder, unless_full};
 

@@ -5,52 +5,17 @@ use std::iter::from_fn;
 use std::process::Stdio;
 
 use kinfold_cli::Kind;
-use kinfold_cli::cluster::text;
 use serde_json::json;
 
 use super::{GUARDIANS, Migration, counts, files};
 use crate::support::succeed;
 
-const FINAL: &str = "backup --copy=final --generations claimed";
+const FINAL: &str = "backup --copy=final";
 
 /// Each record of a backup with its length and checksum. An empty one ends a partition.
 fn records(backup: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut rest = &backup[56..];
     from_fn(move || rest.split_off(..12 + u32::from_le_bytes(*rest.first_chunk()?) as usize))
-}
-
-/// Writes the file `claimed`, as `psql` would for old cells that hold just the fixture's last backup.
-/// journal/import-live.sh runs the statements themselves.
-fn claim(it: &Migration) {
-    let sql = text(&it.import("--print-claim").unwrap()["sql"]);
-    let claim = sql.split('\'').find(|it| it.len() == 64 && !it.contains(' ')).unwrap();
-    let mut tags = vec![0];
-    for record in records(&fs::read(it.path("backup")).unwrap()) {
-        tags.extend((record.len() == 12).then_some(0));
-        let mut rows = if record.get(12) == Some(&2) { &record[32..] } else { &[] };
-        while rows.split_off(..2) == Some(&[0, 6]) {
-            let [_, tag, ..] = [(); 6].map(|()| {
-                let length = u32::from_be_bytes(rows.split_off(..4).unwrap().try_into().unwrap());
-                rows.split_off(..length as usize).unwrap()
-            });
-            *tags.last_mut().unwrap() += i128::from(i64::from_be_bytes(tag.try_into().unwrap()));
-        }
-    }
-    let plain = ["cell0.txt", "cell1.csv"].map(|name| fs::read_to_string(it.path(name)).unwrap());
-    let rows = plain.iter().flat_map(|it| it.lines()).filter_map(|line| {
-        let number: usize = line.split(['|', ',']).next()?.trim().parse().ok()?;
-        Some(format!("{line} | {} | {claim}\n", tags[number]))
-    });
-    fs::write(it.path("claimed"), String::from_iter(rows)).unwrap();
-}
-
-#[track_caller]
-fn assert_all_out_of_date(it: &Migration, line: &str, why: &str) {
-    let last = it.import(line).unwrap();
-    let [mailboxes @ 3..=4, out_of_date, 0, ..] = counts(&last) else { panic!("{last}") };
-    assert_eq!((out_of_date, &last["unproven"]), (mailboxes, &json!(why)));
-    assert_eq!(last["awaited"], json!([]));
-    it.assert_out_of_date("flo");
 }
 
 fn a_service_comes_across(fixture: &str, cells: usize) -> Migration {
@@ -60,11 +25,10 @@ fn a_service_comes_across(fixture: &str, cells: usize) -> Migration {
     // Not even a quorum speaks for what the old service may still take.
     GUARDIANS[..4].iter().for_each(|phone| it.assert_out_of_date(phone));
 
-    claim(&it);
     let last = it.import(FINAL).unwrap();
-    assert_eq!((&counts(&last)[..5], &last["awaited"]), (&[3, 2, 0, 1, 3][..], &json!([])));
+    assert_eq!((&counts(&last)[..5], &last["awaited"]), (&[3, 3, 0, 1, 3][..], &json!([])));
     it.assert_has_bos_token();
-    it.assert_ann_notices_nothing();
+    it.assert_needs_a_quorum();
     it.assert_the_others_stay_out();
     assert!(it.recovers_the_photo() < 50_000);
     it
@@ -112,8 +76,6 @@ fn a_wrong_file_is_refused_with_its_cause_and_changes_nothing() {
         fs::write(it.path("wrong"), bytes).unwrap();
         it.assert_refused("wrong", Kind::Invalid, cause);
     }
-    it.assert_refused("backup --copy=final", Kind::Invalid, "needs `--generations`");
-    it.assert_refused("backup --generations operator", Kind::Invalid, "operator: ");
     let status = it.await_whole();
     assert_eq!(
         (&status["layout"], &status["relays"][0]["status"]["mailboxes"]),
@@ -122,47 +84,27 @@ fn a_wrong_file_is_refused_with_its_cause_and_changes_nothing() {
 }
 
 #[test]
-fn the_wait_ends_only_once_all_is_in_and_no_later_import_vouches() {
+fn the_wait_ends_only_once_all_is_in_and_a_repeated_import_changes_nothing() {
     let it = Migration::start("service-0.9.0", 1);
-    claim(&it);
     fs::rename(it.path("bucket"), it.path("unmounted")).unwrap();
     fs::create_dir(it.path("bucket")).unwrap();
     it.assert_refused(FINAL, Kind::Failed, "no marker");
     fs::rename(it.path("unmounted"), it.path("bucket")).unwrap();
-    let claimed = fs::read_to_string(it.path("claimed")).unwrap();
-    fs::write(it.path("part"), claimed.split_once('\n').unwrap().1).unwrap();
-    let part = "backup --copy=final --generations part";
-    it.assert_refused(part, Kind::Refused, "the claim of 1 of the 1024");
-    let stale = format!("earlier-{FINAL}");
-    it.assert_refused(&stale, Kind::Refused, "the backup differs from the old cells");
-    it.assert_out_of_date("bo");
-
-    assert_all_out_of_date(&it, &format!("{stale} --refill"), "stale");
-    it.import(FINAL).unwrap();
     it.assert_out_of_date("flo");
-    GUARDIANS[..2].iter().for_each(|phone| drop(it.sync(phone)));
-    it.assert_ann_notices_nothing();
+
+    // The first release with cells needed the generations.
+    let last = it.import(&format!("{FINAL} --generations cell0.txt cell1.csv")).unwrap();
+    assert_eq!(last["awaited"], json!([]));
+    it.assert_needs_a_quorum();
+    assert_eq!(it.import(FINAL).unwrap()["out_of_date"], 0);
+    it.assert_ann_is_current();
 }
 
 #[test]
-fn with_only_the_generations_all_comes_across_out_of_date() {
+fn an_earlier_backup_that_is_given_as_final_makes_nothing_current() {
     let it = Migration::start("service-0.9.0", 1);
-    assert_all_out_of_date(
-        &it,
-        "backup --copy=final --generations cell0.txt cell1.csv",
-        "no_claim",
-    );
-    GUARDIANS[..2].iter().for_each(|phone| drop(it.sync(phone)));
-    it.assert_ann_notices_nothing();
-    assert!(it.recovers_the_photo() < 50_000);
-}
-
-#[test]
-fn the_claim_of_another_service_vouches_for_nothing() {
-    let [first, second] = [(); 2].map(|()| Migration::start("service-0.9.0", 1));
-    claim(&first);
-    fs::copy(first.path("claimed"), second.path("claimed")).unwrap();
-    assert_all_out_of_date(&second, FINAL, "broken_claim");
+    assert_eq!(it.import(&format!("earlier-{FINAL}")).unwrap()["awaited"], json!([]));
+    it.assert_out_of_date("flo");
 }
 
 #[test]
@@ -172,7 +114,6 @@ fn a_mailbox_that_lacks_a_piece_is_named_and_stays_out_of_date() {
     let others = records(&sound).filter(|record| record.get(12) != Some(&1));
     fs::write(it.path("backup"), [&sound[..56], &Vec::from_iter(others).concat()].concat())
         .unwrap();
-    claim(&it);
     it.import("earlier-backup").unwrap();
     let said = it.cells.command("").args(it.import_words(FINAL)).output().unwrap();
     assert_eq!(said.status.code(), Some(4));
@@ -181,12 +122,10 @@ fn a_mailbox_that_lacks_a_piece_is_named_and_stays_out_of_date() {
     it.assert_out_of_date("bo");
 }
 
-/// Ed's one wake that succeeds must bring ann's note, or it would have too few receipts.
 #[test]
 fn no_wake_succeeds_too_early_whenever_the_command_and_a_relay_are_killed() {
     let mut it = Migration::start("service-0.9.0", 1);
     it.import("earlier-backup").unwrap();
-    claim(&it);
     let is_done = |turn: u32| {
         let mut import = it.cells.command("");
         let mut import = import.args(it.import_words(FINAL)).stderr(Stdio::null()).spawn().unwrap();
@@ -195,13 +134,13 @@ fn no_wake_succeeds_too_early_whenever_the_command_and_a_relay_are_killed() {
         import.kill().and_then(|()| import.wait()).unwrap();
         it.cells.kill(&name).and_then(|()| it.cells.start(&name)).unwrap();
         let is_awaited = it.await_whole()["awaited"] != json!([]);
-        assert_eq!(it.sync("ed").is_err(), is_awaited);
+        it.assert_out_of_date("ed");
         !is_awaited
     };
     assert!((0..12).any(is_done));
     succeed(it.cells.command("").args(it.import_words(FINAL)));
-    for phone in ["bo", "cy", "ann"] {
-        it.sync(phone).unwrap();
-    }
-    assert_eq!(it.phones.run("ann", &["get", "note"]).unwrap()["version"]["state"], "acknowledged");
+    // Ed is the first of the quorum.
+    it.assert_out_of_date("cy");
+    it.sync("di").unwrap();
+    it.assert_ann_is_current();
 }

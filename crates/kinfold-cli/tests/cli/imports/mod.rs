@@ -6,7 +6,7 @@
 //! | `tablet` | Her removed device |
 //! | `gus`, `ida`, `hal` | Owners: one with a pass whose mailbox has a gap, one whose mailbox has an older generation, and a banned one |
 //! | `backup`, `earlier-backup`, `bucket`, `service.key` | A service of two cells on PostgreSQL |
-//! | `cell0.txt`, `cell1.csv` | What `psql` printed of its generations |
+//! | `cell0.txt`, `cell1.csv` | What `psql` printed of its generations, which no import needs |
 //! | `relay-0` to `relay-2`, `trimming` | Or three separate relays, and the name of one that has let go of ann's older facts |
 
 mod backups;
@@ -100,12 +100,12 @@ impl Migration {
         start.into_iter().chain(line.split(' ').map(word)).collect()
     }
 
-    /// Whatever comes of it, the files that it reads stay as they were, but for a claim.
+    /// Whatever comes of it, the files that it reads stay as they were, but for the bar.
     fn import(&self, line: &str) -> Result<Value, Failure> {
         let words = self.import_words(line);
-        let is_claim = |path: &Path| path.iter().any(|it| it == "claim" || it == "origin.new");
+        let is_bar = |path: &Path| path.iter().any(|it| it == "origin.new");
         let read =
-            || Vec::from_iter(files(words[3].as_ref()).into_iter().filter(|it| !is_claim(&it.0)));
+            || Vec::from_iter(files(words[3].as_ref()).into_iter().filter(|it| !is_bar(&it.0)));
         let before = read();
         let result = self.cells.run("", &Vec::from_iter(words.iter().map(String::as_str)));
         assert!(read() == before);
@@ -129,9 +129,21 @@ impl Migration {
         assert!(why.contains("is out of date"), "{why}");
     }
 
+    /// No wake succeeds before the third guardian's, and none uploads what the import has brought.
+    #[track_caller]
+    fn assert_needs_a_quorum(&self) {
+        for phone in ["bo", "cy", "di"] {
+            let said = self.phones.command(phone).args(["sync", "--json"]).output().unwrap();
+            let wake: Value = serde_json::from_slice(&said.stdout).unwrap();
+            assert_eq!(said.status.success(), phone == "di", "{wake}");
+            assert!(wake["traffic"]["sent_bytes"].as_u64().unwrap() < 20_000, "{wake}");
+        }
+        self.assert_ann_is_current();
+    }
+
     /// The guardians wake before ann, who alone could upload her note again.
     #[track_caller]
-    fn assert_ann_notices_nothing(&self) {
+    fn assert_ann_is_current(&self) {
         for phone in ["bo", "cy", "di", "ann"] {
             assert!(self.sync(phone).unwrap() < 20_000, "{phone} has uploaded the photo");
         }

@@ -38,14 +38,14 @@ fn three_relays_of_0_9_0_come_across() {
     assert_eq!(report["awaited"], json!([]));
     let sum =
         |place: usize| reports.iter().chain([&report]).map(|it| counts(it)[place]).sum::<u64>();
-    assert_eq!([0, 1, 2, 3, 4].map(sum), [6, 4, 0, 3, 6]);
+    assert_eq!([0, 1, 2, 3, 4].map(sum), [6, 6, 0, 3, 6]);
     it.assert_has_bos_token();
     assert_eq!(objects(&it, "bucket").len(), 1);
 
     for relay in [trimmed, whole, third] {
         fs::remove_dir_all(it.path(&format!("{relay}/bucket"))).unwrap();
     }
-    it.assert_ann_notices_nothing();
+    it.assert_needs_a_quorum();
     it.assert_the_others_stay_out();
     assert!(it.recovers_the_photo() < 50_000);
 }
@@ -60,7 +60,7 @@ fn a_trimmed_mailbox_whose_partner_is_lost_is_refilled() {
     assert_eq!(lost["awaited"], json!([]));
     it.assert_out_of_date("ann");
     GUARDIANS[..3].iter().for_each(|phone| drop(it.sync(phone)));
-    it.assert_ann_notices_nothing();
+    it.assert_ann_is_current();
 }
 
 #[test]
@@ -90,10 +90,10 @@ fn an_object_that_a_relay_has_lost_is_refilled_by_a_member() {
 fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
     let it = Migration::start("relays-0.7.0", 1);
     it.import("relay-1 --copy=earlier").unwrap();
-    assert_eq!(counts(&it.import(&last("relay-0")).unwrap()), [1, 0, 0, 0, 1, 0]);
+    assert_eq!(counts(&it.import(&last("relay-0")).unwrap()), [1, 1, 0, 0, 1, 0]);
     it.assert_out_of_date("flo");
-    assert_eq!(counts(&it.import(&last("relay-1")).unwrap()), [1, 0, 0, 1, 1, 0]);
-    it.assert_ann_notices_nothing();
+    assert_eq!(counts(&it.import(&last("relay-1")).unwrap()), [1, 1, 0, 1, 1, 0]);
+    it.assert_needs_a_quorum();
     it.sync("tablet").unwrap();
     assert_eq!(
         it.phones.run("tablet", &["get", "photo"]).unwrap()["version"]["state"],
@@ -120,36 +120,27 @@ fn a_copy_and_a_snapshot_of_links_come_across_out_of_date_and_are_left_alone() {
         cp(flags);
         (flags == "-a").then(|| it.assert_refused("copy", Kind::Invalid, "--copy final"));
         let before = files(it.path("copy").as_ref());
-        let reports = [last("copy"), "relay-1".into()].map(|line| it.import(&line).unwrap());
-        assert_eq!(reports.map(|it| it["unproven"].clone()), [json!("copy"), json!(null)]);
+        [last("copy"), "relay-1".into()].iter().for_each(|line| drop(it.import(line).unwrap()));
         assert!(files(it.path("copy").as_ref()) == before);
         it.assert_out_of_date("flo");
         GUARDIANS[..2].iter().for_each(|phone| drop(it.sync(phone)));
-        it.assert_ann_notices_nothing();
+        it.assert_ann_is_current();
     }
 }
 
 #[test]
-fn a_relay_does_not_start_after_its_import_and_one_that_was_freed_vouches_for_nothing() {
+fn a_relay_does_not_start_after_its_import() {
     let it = Migration::start("relays-0.7.0", 1);
     // As an import leaves it that is killed at once.
     let bar = it.path("relay-0/data/mailboxes/origin.new");
     fs::create_dir(&bar).unwrap();
     for relay in ["relay-0", "relay-0", "relay-1"] {
-        assert_eq!(it.import(relay).unwrap()["unproven"], json!(null));
+        it.import(relay).unwrap();
     }
     assert!(fs::read_to_string(format!("{bar}/README")).unwrap().contains("To go back"));
-    it.sync("flo").unwrap();
     let config = format!("--config={}", it.path("relay-0/relay.toml"));
     let why = it.cells.run("", &["relay", &config]).unwrap_err().message;
     assert!(why.contains("To go back") && why.contains("mailboxes/origin.new"), "{why}");
-
-    fs::remove_dir_all(bar).unwrap();
-    make_original(it.path("relay-0").as_ref());
-    for _ in 0..2 {
-        assert_eq!(it.import("relay-0").unwrap()["unproven"], "broken_claim");
-        it.assert_out_of_date("flo");
-    }
 }
 
 #[test]
@@ -158,16 +149,6 @@ fn a_folder_whose_bar_is_deleted_counts_as_a_copy() {
     it.import("relay-0").unwrap();
     fs::remove_dir_all(it.path("relay-0/data/mailboxes/origin.new")).unwrap();
     it.assert_refused("relay-0", Kind::Invalid, "is a copy");
-}
-
-#[test]
-fn a_copy_shows_the_claim_of_another_service() {
-    let [first, second] = [(); 2].map(|()| Migration::start("relays-0.7.0", 1));
-    first.import("relay-0").unwrap();
-    for (it, why) in [(&first, "copy"), (&second, "broken_claim")] {
-        copy(first.path("relay-0").as_ref(), it.path("copy").as_ref());
-        assert_eq!(it.import(&last("copy")).unwrap()["unproven"], why);
-    }
 }
 
 #[test]

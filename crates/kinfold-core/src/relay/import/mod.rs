@@ -1,7 +1,6 @@
 //! Reading the mailboxes of an old relay, to give them to a service of cells. docs/protocol/layouts.md has the rules.
 //!
-//! An import opens no gap and closes none. It only [vouches](Slip::vouch) for a mailbox, which otherwise keeps the
-//! `Lost` gap of the generation with which the wait began.
+//! An import makes no mailbox current, since nothing in an old relay's files shows that they have all its saves.
 
 mod tails;
 
@@ -10,17 +9,16 @@ use super::Mailboxes;
 use super::absence::Placing;
 use super::backups::{MailboxPages, Page};
 pub use super::objects::copy_objects;
-use super::objects::objects_beyond;
 use super::refill::Gaps;
 use super::slip::{Author, Listed, Slip};
 use super::{lock, passes};
 use crate::crypto::SigningSecret;
 use crate::ids::encode;
 use crate::journal::Journal;
-use crate::layout::{IMPORT_GENERATION, Layout, Site};
+use crate::layout::{Layout, Site};
 use crate::rows::Rows;
 use crate::upgrade::hidden_rows;
-use crate::{Bin, Head, JournalId, ObjectName, Pass, PeerKey, Result, Time};
+use crate::{Bin, Head, JournalId, Pass, PeerKey, Result, Time};
 
 /// The mailboxes of a separate relay, or some of those of a service on PostgreSQL.
 pub struct OldStore<'a> {
@@ -32,8 +30,6 @@ pub struct OldStore<'a> {
     pub layout: &'a Layout,
     /// Whether the operator says that it has stopped for good.
     pub is_final: bool,
-    /// Whether it is known to hold all that it held then, and to have been given to no other service.
-    pub is_last_word: bool,
 }
 
 /// One of those, as the pages to give. Changes to its rows are never committed.
@@ -43,7 +39,6 @@ pub struct OldMailbox {
     slip: Vec<u8>,
     pages: MailboxPages,
     tails: Tails,
-    has_gap: bool,
 }
 
 impl OldStore<'_> {
@@ -55,51 +50,34 @@ impl OldStore<'_> {
         let gaps = Gaps::load(&mut rows, self.mailboxes, id, now)?;
         lock(&self.mailboxes.noted).clear();
 
-        let picked = self.layout.old_mailboxes(id);
-        let placing = Gaps::placing(&mut rows)?
-            .unwrap_or(Placing { version: 0, mailboxes: picked.iter().copied().collect() });
-        // All mailboxes together make up for downtime, so none may have left the list.
-        let has_gap = !self.is_last_word
-            || self.layout.generation_of(&id.0) > IMPORT_GENERATION
-            || journal.root.chain == 0
-            || !gaps.is_only_downtime()
-            || placing.mailboxes.iter().any(|key| !picked.contains(key));
         let mut slip = Slip::default();
-        // What a slip says cannot be taken back, and an old relay that still runs may yet get a gap.
+        // What a slip says cannot be taken back, and an old relay that still runs may yet take another list.
         if self.is_final && self.layout.awaited().any(|key| key == self.key) {
+            let picked = || self.layout.old_mailboxes(id).into_iter().collect();
+            let placing = Gaps::placing(&mut rows)?
+                .unwrap_or_else(|| Placing { version: 0, mailboxes: picked() });
             let listed = Listed { placing, has_moved: false };
             let device = Some(gaps.to_tell().device);
             slip = Slip::of_founding(device, Some(listed), passes::kept(&mut rows)?);
-            // A spare or a former mailbox never had all.
-            if !has_gap && picked.contains(&self.key) {
-                slip.vouch(&picked, |key| key == self.key);
-            }
         }
         let slip = if slip == Slip::default() { Vec::new() } else { encode(&slip) };
         let pages = MailboxPages::new((&journal, &mut rows), slip.clone())?;
         let tails = Tails::new((&journal, &mut rows))?;
-        Ok(OldMailbox { journal, rows, slip, pages, tails, has_gap })
+        Ok(OldMailbox { journal, rows, slip, pages, tails })
     }
 }
 
 impl OldMailbox {
-    /// Whether the import cannot vouch for it, so that it is out of date until its guardians have filled it.
-    pub fn has_gap(&self) -> bool {
-        self.has_gap
-    }
-
     /// Its journal, and the tips of its logs. That is what [`Compare`](crate::backup::Request::Compare) asks about.
     pub fn tips(&self) -> (JournalId, Vec<Head>) {
         (self.journal.id, self.journal.tips())
     }
 
-    /// Leaves out the facts up to these heads, which the cell holds. Returns the objects that the other facts name.
-    /// Call it before the first page.
-    pub fn leave_out(&mut self, held: Vec<Head>) -> Result<Vec<ObjectName>> {
+    /// Leaves out the facts up to these heads, which the cell holds. Call it before the first page.
+    pub fn leave_out(&mut self, held: Vec<Head>) -> Result<()> {
         let Self { journal, rows, slip, .. } = self;
-        let cut = journal.find_held(rows, &held)?.ancestors;
         self.pages = MailboxPages::beyond((journal, rows), slip.clone(), held)?;
-        objects_beyond(journal, rows, &cut)
+        Ok(())
     }
 
     /// There is none after the [last](Page::is_last).

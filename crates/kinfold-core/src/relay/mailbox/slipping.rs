@@ -5,10 +5,10 @@
 use super::{Caller, Mailbox};
 use crate::journal::Journal;
 use crate::layout::Site;
+use crate::relay::Mailboxes;
 use crate::relay::absence::Listing;
 use crate::relay::inbox::Prompt;
 use crate::relay::slip::{Author, Listed, Slip, is_recent};
-use crate::relay::{Mailboxes, Membership};
 use crate::rows::Rows;
 use crate::sync::Access;
 use crate::wire::{DeviceUse, Gap, Message, OpenGaps, Stamp, Witness};
@@ -35,14 +35,8 @@ impl<'a> InCell<'a> {
         self.relay.membership().map_or(0, |it| it.layout.generation_of(&id.0))
     }
 
-    /// An old relay that still runs may take saves of a new journal too, and lose them before its import.
     fn found_new(self, id: JournalId, slip: &mut Slip) {
-        let Some(Membership { layout, .. }) = self.relay.membership() else { return };
-        let is_in = |key| layout.awaited().all(|it| it != key);
-        match layout.old_mailboxes(id) {
-            old if old.iter().copied().all(is_in) => slip.gaps.found(layout.generation_of(&id.0)),
-            old => slip.vouch(&old, is_in),
-        }
+        slip.gaps.found(self.generation_of(id));
     }
 
     /// The slip under the present layout. A new generation opens its gap without a write.

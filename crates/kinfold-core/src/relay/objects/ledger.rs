@@ -239,24 +239,6 @@ impl Ledger {
     }
 }
 
-/// The objects with the bodies of a mailbox's facts beyond `held`, and of those that wait for a refill. It reads no facts
-/// if there can be none.
-pub(in crate::relay) fn objects_beyond(
-    journal: &Journal,
-    rows: &mut Rows,
-    held: &Cut,
-) -> Result<Vec<ObjectName>> {
-    let has_more = !held.covers(&journal.whole_cut()) || !journal.tails().is_empty();
-    if !has_more || rows.first_bytes(&row(), &row().next())?.is_none() {
-        return Ok(Vec::new());
-    }
-    let is_beyond = |(_, Usage { spans, .. }): &(ObjectName, Usage)| {
-        !journal.tails().is_empty()
-            || spans.iter().any(|(branch, span)| held.get(*branch) + 1 < span.end)
-    };
-    Ok(journal.objects(rows)?.into_iter().filter(is_beyond).map(|(name, _)| name).collect())
-}
-
 /// A clock that is set to before 1970 stands still at 0.
 fn is_stale(since_s: u64, now: Time) -> bool {
     now.wall_s == 0 || since_s.abs_diff(now.wall_s) > WRITING_S_MAX

@@ -25,7 +25,6 @@ use serde::{Deserialize, Serialize};
 pub use self::copying::copy_objects;
 use self::haul::Haul;
 use self::ledger::Ledger;
-pub(super) use self::ledger::objects_beyond;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
 pub(super) use self::refill::Refill;
@@ -33,6 +32,7 @@ pub(super) use self::unheld::{Spot, forget_aside, set_aside_from, still_aside};
 pub(super) use self::upload::{Arrival, Needs, Upload};
 use self::warrants::Patrol;
 pub use self::warrants::Warrant;
+use super::mailbox::Replica;
 use super::{Mailboxes, lock};
 use crate::journal::Journal;
 pub use crate::journal::{Miss, ObjectName};
@@ -232,6 +232,21 @@ impl Mailboxes {
             self.objects.plan(id, |chore| chore.lists = true);
         }
         self.shrink(now)
+    }
+
+    /// Whether the bucket has each object that a mailbox names. Members are asked for the others. It waits for the bucket.
+    pub(super) fn finds_objects(&self, id: JournalId, now: Time) -> Result<Result<bool, Miss>> {
+        let named = |_: &mut _, it: &mut Replica| it.journal.objects(&mut it.rows);
+        let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(Ok(true)) };
+        let named = self.look_into(id, now, named)?.unwrap_or_default();
+        if named.is_empty() {
+            return Ok(Ok(true));
+        }
+        Ok(bucket.list(id).map(|there| {
+            let lost = Vec::from_iter(named.into_keys().filter(|it| !there.contains(it)));
+            lost.iter().for_each(|name| self.objects.plan(id, |it| _ = it.lost.insert(*name)));
+            lost.is_empty()
+        }))
     }
 
     /// Has the listeners of a mailbox ask again at the first tending at which the bucket is up.

@@ -32,10 +32,9 @@ use super::absence::Placing;
 use super::bans::BanOrder;
 use super::objects::Spot;
 use crate::ids::encode;
-use crate::layout::IMPORT_GENERATION;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Digest, Gap, Stamp};
-use crate::{Hash, Pass, PeerKey, Result};
+use crate::{Hash, Pass, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Slip {
@@ -53,7 +52,7 @@ pub(super) struct Slip {
     fresh_starts: u64,
     /// How often pending facts have been set aside since nobody has their bodies, and the first body of the last.
     set_aside: (u64, Spot),
-    /// A bit for each of the journal's mailboxes on old relays that has been [vouched](Self::vouch) for. The rest come with any.
+    /// Only a relay of the first revision sets or heeds it, for an import.
     vouched: u8,
     /// It is left out until it first changes, so that a twin of the first revision reads the slip, and has the same digest.
     #[serde(skip_serializing_if = "Lapse::is_untouched", deserialize_with = "Lapse::read_if_any")]
@@ -105,24 +104,7 @@ impl Slip {
         self.bans = self.bans.max(other.bans);
         self.fresh_starts = self.fresh_starts.max(other.fresh_starts);
         self.set_aside = self.set_aside.max(other.set_aside);
-        self.add_vouched(other.vouched, other.vouched == u8::MAX);
-    }
-
-    /// Notes which of the journal's `old_mailboxes` can have no mail that this one lacks. Once that holds for all, the
-    /// mailbox counts as founded.
-    pub fn vouch(&mut self, old_mailboxes: &[PeerKey], is_in: impl Fn(PeerKey) -> bool) {
-        let others = (0..).zip(old_mailboxes).filter(|(_, key)| !is_in(**key));
-        self.add_vouched(others.fold(u8::MAX, |bits, (place, _)| bits & !(1 << place)), false);
-    }
-
-    /// Bits that were complete before have had their founding, perhaps in an earlier generation.
-    fn add_vouched(&mut self, bits: u8, were_complete: bool) {
-        let was_complete = were_complete || self.vouched == u8::MAX;
-        self.vouched |= bits;
-        if self.vouched == u8::MAX && !was_complete {
-            // A later generation may have lost saves that no old relay has seen.
-            self.gaps.found(IMPORT_GENERATION);
-        }
+        self.vouched |= other.vouched;
     }
 
     /// What the operator may give a mailbox that has the slip `ours`. It may be of a service that has counted on its

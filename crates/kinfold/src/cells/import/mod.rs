@@ -8,17 +8,17 @@ use std::path::{Path, PathBuf};
 
 use kinfold_core::backup::{Entry, Source};
 use kinfold_core::layout::Goal;
-use kinfold_core::{Contact, Hash, JournalId, PeerKey};
+use kinfold_core::{Contact, JournalId, PeerKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
 use self::reading::{Found, Reading};
-use self::source::{OldSource, keys_of_service};
+use self::source::OldSource;
 use super::clerks::Clerks;
 use super::{Description, Giver, Operator};
 use crate::bucket::OpenBucket;
 use crate::files::cannot;
-use crate::store::claim_sql;
+use crate::store::StoppedFolder;
 use crate::{Error, RelayOptions, Result};
 
 /// So many pages, of about 64 KiB each, wait between the readers and the cells.
@@ -29,8 +29,6 @@ const PAGES_MAX: usize = 128;
 pub struct Import {
     /// A backup of a service on PostgreSQL, or a stopped relay's settings or folder.
     pub from: PathBuf,
-    /// For a backup: what each old cell has printed for [`Operator::claim_sql`].
-    pub generations: Vec<PathBuf>,
     /// All relays of the list that phones have used. If it is empty, those that the relay's settings name.
     pub relays: Vec<Contact>,
     /// If it is a copy: whether that was made after the old relays last ran. A backup counts as earlier unless this says so.
@@ -47,22 +45,8 @@ pub enum LeftBehind {
     Trimmed,
     /// Part of it cannot be read.
     Damaged,
-    /// One of its objects is in neither the old relay's bucket nor the service's.
+    /// One of its objects is missing or damaged, both in the old relay's bucket and in the service's.
     LostObject,
-}
-
-/// Why a final import cannot tell that it has the old relays' last word. All its mailboxes then come in out of date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Unproven {
-    /// The folder is a copy, or cannot be told from one.
-    Copy,
-    /// The old cells have given only their generations.
-    NoClaim,
-    /// The backup does not have all that the old cells have.
-    Stale,
-    /// Another service has claimed the old relays, or they have been freed or put back. Every partition gets a new generation.
-    BrokenClaim,
 }
 
 /// What an import tells the operator while it runs.
@@ -81,10 +65,8 @@ pub struct Imported {
     pub key: PeerKey,
     /// All that it had.
     pub mailboxes: u64,
-    /// Those for which a final import cannot vouch. They need a quorum of their guardians.
+    /// The whole ones, if it has ended its wait. They need a quorum of their guardians.
     pub out_of_date: u64,
-    /// Why that holds for all.
-    pub unproven: Option<Unproven>,
     /// Those that have not come across whole.
     pub left_behind: u64,
     /// Only a final import brings bans, admissions and push records.
@@ -100,7 +82,7 @@ pub struct Imported {
 }
 
 impl Import {
-    /// `config` is the service's description, or the settings of one of its relays. A final import claims a relay's own
+    /// `config` is the service's description, or the settings of one of its relays. A final import bars a relay's own
     /// folder, so that the relay no longer starts. If this is cut short, call it again. It blocks, so do not call it from a task.
     pub fn run(&self, config: &Path, mut tell: impl FnMut(ImportNews)) -> Result<Imported> {
         let mut operator = Operator::of_cells(config)?;
@@ -118,18 +100,8 @@ impl Import {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(cannot("start a runtime"))?;
         let mut progress = |what: &str| tell(ImportNews::Progress(what));
-        let awaiting = operator.await_imports((key, &source.relays), source.bytes, &mut progress);
-        let claim = runtime.block_on(awaiting)?;
-        let unproven = match claim.filter(|_| is_final) {
-            Some(claim) => source.claim(claim, self.refill)?,
-            None => is_final.then_some(Unproven::NoClaim),
-        };
-        if unproven == Some(Unproven::BrokenClaim) {
-            // Any journal may have had saves elsewhere since, and an earlier run may have vouched for it.
-            operator.layout =
-                runtime.block_on(operator.carry_out(Goal::Renew(0), &mut progress))?;
-        }
-        let is_last_word = is_final && unproven.is_none();
+        runtime.block_on(operator.await_imports(&source.relays, source.bytes, &mut progress))?;
+        source.folder.iter().filter(|_| is_final).try_for_each(StoppedFolder::bar)?;
         let is_final = is_final && operator.layout.awaited().any(|it| it == key);
         let reading = Reading {
             source,
@@ -138,10 +110,9 @@ impl Import {
             runtime: &runtime,
             bucket: bucket.as_ref().map(|it| &it.client),
             is_final,
-            is_last_word,
             refill: self.refill,
         };
-        let mut imported = Imported { key, unproven, ..Imported::default() };
+        let mut imported = Imported { key, ..Imported::default() };
         let (found, finds) = mpsc::channel(PAGES_MAX);
         std::thread::scope(|scope| {
             reading.start(scope, found);
@@ -155,11 +126,12 @@ impl Import {
             self.require_all(&imported)?;
             let progress = |what: &str| tell(ImportNews::Progress(what));
             runtime.block_on(operator.stop_awaiting(key, progress))?;
+            imported.out_of_date = imported.mailboxes - imported.left_behind;
         }
         Ok(Imported { awaited: operator.layout.awaited().collect(), ..imported })
     }
 
-    /// No later import vouches for a mailbox, so the wait must not end by mistake.
+    /// Once the wait has ended, members upload what is left behind, and objects that nothing names are deleted.
     fn require_all(&self, &Imported { mailboxes, left_behind, .. }: &Imported) -> Result<()> {
         if left_behind == 0 || self.refill {
             return Ok(());
@@ -196,10 +168,7 @@ impl Imported {
                 }
                 Found::Mailbox(id, outcome) => {
                     self.mailboxes += 1;
-                    match outcome {
-                        Ok(has_gap) => self.out_of_date += u64::from(has_gap),
-                        Err(why) => leave(id, why, tell),
-                    }
+                    outcome.unwrap_or_else(|why| leave(id, why, tell));
                     let (percent, megabytes) = (percent(), giver.tally().bytes / 1_000_000);
                     let mailboxes = self.mailboxes;
                     tell(ImportNews::Progress(&format!(
@@ -228,35 +197,20 @@ impl Operator {
         Self::load(path)?.ok_or_else(|| Error::Invalid(why()))
     }
 
-    /// Ends the wait for one old relay. Each mailbox for which its import has not vouched keeps a `Lost` gap.
+    /// Ends the wait for one old relay. Every journal is then out of date until a quorum of its guardians has woken.
     pub async fn stop_awaiting(&mut self, key: PeerKey, progress: impl FnMut(&str)) -> Result<()> {
         self.follow(&self.status().await);
         self.layout = self.carry_out(Goal::StopAwaiting(key), progress).await?;
         Ok(())
     }
 
-    /// The statements that claim each cell of the service on PostgreSQL for this one, which awaits its import from now on.
-    /// `relays` are as in [`Import`].
-    pub async fn claim_sql(
-        &mut self,
-        relays: &[Contact],
-        progress: impl FnMut(&str),
-    ) -> Result<String> {
-        let key = self.layout.service();
-        let claim = self.await_imports((key, &keys_of_service(key, relays)?), 0, progress).await?;
-        let why =
-            "this import began before the upgrade, so it has no claim: end it with `--refill`";
-        claim.map(claim_sql).ok_or_else(|| Error::Refused(why.into()))
-    }
-
-    /// Returns the claim on `key`, which is among `keys`. It takes no lock if the layout names them all, so it needs no
-    /// site that is down.
+    /// It takes no lock if the layout names all `keys`, so it then needs no site that is down.
     async fn await_imports(
         &mut self,
-        (key, keys): (PeerKey, &BTreeSet<PeerKey>),
+        keys: &BTreeSet<PeerKey>,
         bytes: u64,
         progress: impl FnMut(&str),
-    ) -> Result<Option<Hash>> {
+    ) -> Result<()> {
         let reports = self.status().await;
         self.follow(&reports);
         // The cells may have much of it already, so this refuses only what would not fit if they were empty.
@@ -274,6 +228,6 @@ impl Operator {
         if keys.iter().any(|key| !self.layout.imports(*key)) {
             self.layout = self.carry_out(Goal::Await(keys.clone()), progress).await?;
         }
-        Ok(self.layout.claim_on(key))
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::thread::Scope;
 
 use kinfold_core::backup::{Entry, Page, Reply, Request};
 use kinfold_core::import::{self, OldMailbox, OldStore};
-use kinfold_core::{Bucket, Cell, DiskError, Head, JournalId, Mailboxes, ObjectName};
+use kinfold_core::{Bucket, Cell, DiskError, Head, JournalId, Mailboxes};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Sender;
 
@@ -31,8 +31,6 @@ pub(super) struct Reading<'a> {
     pub bucket: Option<&'a Client>,
     /// Whether the source has stopped for good, and the service awaits it.
     pub is_final: bool,
-    /// Whether it is known to hold all that it held then, for this service alone.
-    pub is_last_word: bool,
     pub refill: bool,
 }
 
@@ -40,8 +38,8 @@ pub(super) enum Found {
     Entry(Entry),
     Ban(Page),
     Admission(Page),
-    /// It follows the mailbox's pages, and says whether that had a gap.
-    Mailbox(JournalId, Result<bool, LeftBehind>),
+    /// It follows the mailbox's pages.
+    Mailbox(JournalId, Result<(), LeftBehind>),
 }
 
 type Out = Sender<Result<Found>>;
@@ -91,7 +89,7 @@ impl Reading<'_> {
 
     fn open(&self, mailboxes: &Mailboxes, id: JournalId) -> Result<Result<OldMailbox, LeftBehind>> {
         let (key, layout, is_final) = (self.source.key, &self.operator.layout, self.is_final);
-        let store = OldStore { mailboxes, key, layout, is_final, is_last_word: self.is_last_word };
+        let store = OldStore { mailboxes, key, layout, is_final };
         unless_damaged(store.open(id, Clock::new(0).now()).map(Ok))
     }
 
@@ -100,8 +98,7 @@ impl Reading<'_> {
         let mut held = self.held_of(cell, tips.clone())?.into_iter();
         for (mailbox, (id, _)) in all.into_iter().zip(tips) {
             let held = held.next().unwrap_or_default();
-            let outcome = unless_damaged(self.read((id, mailbox), held, out))?;
-            let outcome = outcome.map(|has_gap| has_gap && self.source.is_final);
+            let outcome = unless_damaged(self.read(mailbox, held, out))?;
             send(out, Found::Mailbox(id, outcome))?;
         }
         Ok(())
@@ -123,30 +120,35 @@ impl Reading<'_> {
 
     fn read(
         &self,
-        (id, mut mailbox): (JournalId, OldMailbox),
+        mut mailbox: OldMailbox,
         held: Vec<Head>,
         out: &Out,
-    ) -> Result<Result<bool, LeftBehind>> {
-        let has_objects = self.bring_objects(id, mailbox.leave_out(held)?)?;
-        // A cell keeps the first place that it is given for a body, and another old relay may have a sound one.
-        while (has_objects || self.refill)
-            && let Some(page) = mailbox.next_page()?
-        {
+    ) -> Result<Result<(), LeftBehind>> {
+        let mut outcome = Ok(());
+        mailbox.leave_out(held)?;
+        while let Some(page) = mailbox.next_page()? {
+            if !self.bring_objects(&page)? {
+                outcome = Err(LeftBehind::LostObject);
+                // A cell keeps the first place that it is given for a body, and another old relay may have a sound one.
+                if !self.refill {
+                    break;
+                }
+            }
             send(out, Found::Entry(Entry::Page(page)))?;
         }
-        Ok(has_objects.then_some(mailbox.has_gap()).ok_or(LeftBehind::LostObject))
+        Ok(outcome)
     }
 
-    /// Says whether the service's bucket has all of them now.
-    fn bring_objects(&self, id: JournalId, names: Vec<ObjectName>) -> Result<bool> {
-        if names.is_empty() {
+    /// Says whether the service's bucket has all the page's bodies now.
+    fn bring_objects(&self, page: &Page) -> Result<bool> {
+        if !page.needs_bucket() {
             return Ok(true);
         }
         let why =
             "the old mailboxes have values in a bucket, so the service needs a `[bucket]` too";
         let to = self.bucket.ok_or_else(|| Error::Invalid(why.into()))?;
         let from = self.source.bucket.as_ref().map(|it| &it.client);
-        import::copy_objects((id, names), from.map(|it| it as &dyn Bucket), to).map_err(|_| {
+        import::copy_objects(page, from.map(|it| it as &dyn Bucket), to).map_err(|_| {
             let fault = |client: &Client| client.fault().map(|trouble| client.error(&trouble));
             let unknown = || Error::Io("a bucket does not answer in time. Run this again".into());
             fault(to).or_else(|| fault(from?)).unwrap_or_else(unknown)

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use itertools::{Either, Itertools};
-use kinfold_core::limits::{BACKUP_PUSH_RECORDS_MAX, Limits, PARTITIONS};
-use kinfold_core::{Contact, Depot, Hash, JournalId, Mailboxes, PeerKey};
+use kinfold_core::limits::{BACKUP_PUSH_RECORDS_MAX, Limits};
+use kinfold_core::{Contact, Depot, JournalId, Mailboxes, PeerKey};
 use parking_lot::Mutex;
 
-use super::{Import, Unproven};
+use super::Import;
 use crate::bucket::OpenBucket;
-use crate::store::{Generations, OldBackup, OldPartition, StoppedFolder};
+use crate::store::{OldBackup, OldPartition, StoppedFolder};
 use crate::{Error, RelayList, RelayOptions, Result};
 
 /// An old relay or service.
@@ -29,14 +29,8 @@ pub(super) struct OldSource {
     pub jobs: Mutex<Jobs>,
     /// How far the jobs have come.
     pub percent: Arc<AtomicU64>,
-    kind: Kind,
-}
-
-enum Kind {
     /// Its relay cannot start while this lasts.
-    Folder(StoppedFolder),
-    /// With the sum of each partition's tags in the file.
-    Backup(Arc<Generations>, Vec<i128>),
+    pub folder: Option<StoppedFolder>,
 }
 
 type Jobs = Box<dyn Iterator<Item = Result<Job>> + Send>;
@@ -52,52 +46,18 @@ impl OldSource {
     /// It reads all of a backup, and refuses it unless it is whole and of the `service`.
     pub fn open(import: &Import, service: PeerKey, progress: &mut dyn FnMut(&str)) -> Result<Self> {
         let from = &import.from;
-        if !OldBackup::is_in(from) && import.generations.is_empty() {
+        if !OldBackup::is_in(from) {
             return Self::of_relay(import);
         }
-        let (bytes, tags) =
-            check_backup(from, service, progress).map_err(|error| about(from, error))?;
-        let is_final = import.is_final_copy == Some(true);
-        if is_final && import.generations.is_empty() && !import.refill {
-            let why =
-                "a final backup needs `--generations`, or else every journal would be out of date";
-            return Err(Error::Invalid(why.into()));
-        }
-        let (generations, percent) =
-            (Arc::new(Generations::load(&import.generations)?), Arc::default());
-        let jobs = jobs_of_backup(from, generations.clone(), Arc::clone(&percent))?.into();
-        let (relays, kind) =
-            (keys_of_service(service, &import.relays)?, Kind::Backup(generations, tags));
-        Ok(Self { key: service, relays, is_final, bytes, bucket: None, jobs, percent, kind })
-    }
-
-    /// Makes or checks the service's `claim`, and says why this is not known to be the old relays' last word.
-    /// A backup that can still be made so is refused, unless members are to `refill` all.
-    pub fn claim(&self, claim: Hash, refill: bool) -> Result<Option<Unproven>> {
-        let (generations, tags) = match &self.kind {
-            Kind::Backup(generations, tags) => (generations, tags),
-            Kind::Folder(folder) => {
-                let unless_held = |holds: bool| (!holds).then_some(Unproven::BrokenClaim);
-                return Ok(folder.claim(claim)?.map_or(Some(Unproven::Copy), unless_held));
-            }
+        let bytes = check_backup(from, service, progress).map_err(|error| about(from, error))?;
+        let (is_final, percent) = (import.is_final_copy == Some(true), Arc::default());
+        let jobs = jobs_of_backup(from, Arc::clone(&percent))?.into();
+        let relays = match &import.relays[..] {
+            [] => [service].into(),
+            relays => keys_with(service, relays)?,
         };
-        let said = Vec::from_iter((0..PARTITIONS).map(|number| generations.tags_of(number)));
-        let missing = said.iter().filter(|it| it.is_none()).count();
-        let changed = said.iter().zip(tags).filter(|(said, tags)| **said != Some(**tags)).count();
-        let why = match generations.have_claim(claim) {
-            None => return Ok(Some(Unproven::NoClaim)),
-            Some(false) => return Ok(Some(Unproven::BrokenClaim)),
-            Some(true) if changed == 0 => return Ok(None),
-            Some(true) if refill => return Ok(Some(Unproven::Stale)),
-            Some(true) if missing > 0 => format!(
-                "no file has the claim of {missing} of the {PARTITIONS} partitions. Give that of each old cell"
-            ),
-            Some(true) => format!(
-                "the backup differs from the old cells in {changed} of the {PARTITIONS} partitions. Make a new one, \
-                 and then run the claim's statements again"
-            ),
-        };
-        Err(Error::Refused(format!("{why}. With `--refill` it comes in as it is, out of date")))
+        let (key, bucket, folder) = (service, None, None);
+        Ok(Self { key, relays, is_final, bytes, bucket, jobs, percent, folder })
     }
 
     fn of_relay(import: &Import) -> Result<Self> {
@@ -133,8 +93,8 @@ impl OldSource {
         let percent = Arc::default();
         let jobs = jobs_of_relay(&folder.mailboxes, options.read_lists()?, Arc::clone(&percent))?;
         let bytes = folder.mailboxes.counters().held_bytes;
-        let (is_final, kind) = (import.is_final_copy != Some(false), Kind::Folder(folder));
-        Ok(Self { key, relays, is_final, bytes, bucket, jobs: jobs.into(), percent, kind })
+        let (is_final, folder) = (import.is_final_copy != Some(false), Some(folder));
+        Ok(Self { key, relays, is_final, bytes, bucket, jobs: jobs.into(), percent, folder })
     }
 }
 
@@ -158,11 +118,6 @@ fn settings_in(path: &Path) -> Result<RelayOptions> {
     if options.is_of_service() { Err(Error::Invalid(why.into())) } else { Ok(options) }
 }
 
-/// The old relays of a service on PostgreSQL: itself, unless its phones had a longer list.
-pub(super) fn keys_of_service(service: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
-    if relays.is_empty() { Ok([service].into()) } else { keys_with(service, relays) }
-}
-
 /// A list that lacks the relay is most likely a newer one, and would not show which relays each journal has used.
 fn keys_with(key: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
     let keys = BTreeSet::from_iter(relays.iter().map(|it| it.key));
@@ -173,13 +128,9 @@ fn keys_with(key: PeerKey, relays: &[Contact]) -> Result<BTreeSet<PeerKey>> {
     keys.contains(&key).then_some(keys).ok_or(Error::Invalid(why))
 }
 
-/// Returns about what its mailboxes take, and the sum of each partition's tags.
-fn check_backup(
-    path: &Path,
-    service: PeerKey,
-    progress: &mut dyn FnMut(&str),
-) -> Result<(u64, Vec<i128>)> {
-    let (mut backup, mut bytes, mut tags) = (OldBackup::open(path)?, 0, Vec::new());
+/// Returns about what its mailboxes take.
+fn check_backup(path: &Path, service: PeerKey, progress: &mut dyn FnMut(&str)) -> Result<u64> {
+    let (mut backup, mut bytes) = (OldBackup::open(path)?, 0);
     if backup.key != service {
         return Err(Error::Invalid(format!(
             "it is of the service {:.16}, but the key here is {service:.16}. Make the cells with the old \
@@ -189,10 +140,9 @@ fn check_backup(
     }
     while let Some(partition) = backup.next_partition()? {
         bytes += partition.depot.held_bytes();
-        tags.push(partition.tags);
         progress(&format!("Checking the backup: {}%.", 100 * backup.read_bytes / backup.bytes));
     }
-    Ok((bytes, tags))
+    Ok(bytes)
 }
 
 fn about(path: &Path, error: Error) -> Error {
@@ -204,11 +154,7 @@ fn about(path: &Path, error: Error) -> Error {
     }
 }
 
-fn jobs_of_backup(
-    path: &Path,
-    generations: Arc<Generations>,
-    percent: Arc<AtomicU64>,
-) -> Result<Jobs> {
+fn jobs_of_backup(path: &Path, percent: Arc<AtomicU64>) -> Result<Jobs> {
     let (mut backup, path) = (OldBackup::open(path)?, path.to_owned());
     let partitions = from_fn(move || {
         percent.store(100 * backup.read_bytes / backup.bytes.max(1), Relaxed);
@@ -216,8 +162,7 @@ fn jobs_of_backup(
     });
     let jobs = move |partition| match partition {
         Err(error) => Either::Left(once(Err(error))),
-        Ok(OldPartition { number, mut depot, push_records, banned, admitted, .. }) => {
-            depot.generation = generations.of(number).unwrap_or_default();
+        Ok(OldPartition { depot, push_records, banned, admitted, .. }) => {
             let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), 0, 1);
             let records =
                 push_records.into_iter().map(|(phone, it)| Ok(Job::PushRecord(phone, it)));

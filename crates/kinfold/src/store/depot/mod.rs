@@ -12,13 +12,13 @@
 //! | `unreadable` | where a read failed, until it works or its file has gone |
 //! | `lock` | the lock |
 //! | `origin` | what tells this folder from its copies |
-//! | `claim` | the service that has imported it |
+//! | `origin.new/` | keeps a relay from starting after its import |
 //! | `reserve` | zeros, which are deleted when the disk is full |
 //! | `purging` | nothing; it says that a purge has yet to end |
 
+mod bar;
 mod bin;
 mod cached;
-mod claim;
 mod cleaning;
 #[cfg(feature = "fuzzing")]
 pub(super) mod fuzzing;

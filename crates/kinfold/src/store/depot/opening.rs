@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kinfold_core::limits::Limits;
 use kinfold_core::{Depot, Mailboxes, Membership, Result};
 
-use super::{FileDepot, claim, stint};
+use super::{FileDepot, bar, stint};
 use crate::store::FileStore;
 use crate::store::upgrade::relay::open_taking_over;
 
@@ -37,7 +37,7 @@ pub(crate) fn open_noted_mailboxes(
     membership: Option<Membership>,
 ) -> Result<Arc<Mailboxes>> {
     let (folder, noted) = (data.join(FOLDER), note.map_or(Ok(None), stint::noted)?);
-    claim::refuse_if_barred(&folder)?;
+    bar::refuse_if_barred(&folder)?;
     let open = || -> Result<_> {
         let depot = FileDepot::open(&folder)?;
         if noted.is_none() && depot.mailbox_count()? == 0 && !FileStore::exists(data)? {

@@ -14,7 +14,7 @@ use crate::vault::{Origin, is_linked_into};
 
 const FILE: &str = "origin";
 pub(super) const NEXT_FILE: &str = "origin.new";
-/// Where the file is while a claim bars the folder.
+/// Where the file is while an import bars the folder.
 const BARRED_FILE: &str = "origin.new/origin";
 
 /// The file holds the folder's number and its own origin. Each opening makes a new one, so that a copy

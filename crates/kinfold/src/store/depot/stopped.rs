@@ -4,11 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{Error, Hash, Mailboxes, Result, Stint};
+use kinfold_core::{Error, Mailboxes, Result, Stint};
 use tempfile::TempDir;
 
 use super::opening::FOLDER;
-use super::{FileDepot, Shared, claim, open_mailboxes, stint};
+use super::{FileDepot, Shared, bar, open_mailboxes, stint};
 use crate::folder::{At, Folder};
 use crate::store::FileStore;
 use crate::store::sectors::Sectors;
@@ -21,8 +21,8 @@ pub(crate) struct StoppedFolder {
     pub mailboxes: Arc<Mailboxes>,
     /// Whether it is not the very folder that the relay used last.
     pub is_copy: bool,
-    /// Its files, if it is of 0.7.0 or later, and whether it is known to be that one.
-    files: Option<(Arc<Shared>, bool)>,
+    /// Its files, if it is of 0.7.0 or later, and is known to be that one.
+    original: Option<Arc<Shared>>,
     _old: Option<Folder>,
     _scratch: TempDir,
 }
@@ -35,7 +35,7 @@ impl StoppedFolder {
             let _old = Some(Folder::open_to_read(data)?);
             copy_old_store(data, _scratch.path())?;
             let mailboxes = open_mailboxes(_scratch.path(), Limits::relay(), CACHE_BYTES, 1)?;
-            return Ok(Self { mailboxes, is_copy: false, files: None, _old, _scratch });
+            return Ok(Self { mailboxes, is_copy: false, original: None, _old, _scratch });
         }
         if !data.join(FOLDER).is_dir() {
             return Err(Error::NotFound(format!("{} holds no mailboxes", data.display())));
@@ -45,21 +45,17 @@ impl StoppedFolder {
         let (number, is_copy) = stint::last(&folder, &sectors, stint::noted(note)?)?;
         let is_original = !is_copy && !stint::may_hide_copy(&folder)?;
         let depot = FileDepot::of(folder, sectors)?;
-        let files = Some((depot.shared.clone(), is_original));
-        // Any mailbox may have gone back, which only the stamps of phones would show, and cells heed none.
-        // Under another number all are out of date, as in a folder that was put back.
+        let original = is_original.then(|| depot.shared.clone());
         if depot.has_skipped {
-            tracing::warn!(folder = %data.display(), "the log is damaged or torn, so all mailboxes are out of date");
+            tracing::warn!(folder = %data.display(), "the log is damaged or torn, so guardians may have to bring some saves");
         }
-        let number = if depot.has_skipped { !number } else { number };
         depot.stint.get_or_init(|| Stint { folder: number, id: 0 });
         let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), CACHE_BYTES, 1);
-        Ok(Self { mailboxes, is_copy, files, _old: None, _scratch })
+        Ok(Self { mailboxes, is_copy, original, _old: None, _scratch })
     }
 
-    /// Keeps the relay from starting again, and says whether `claim` is the first and holds. It leaves what may be a copy alone.
-    pub fn claim(&self, claim: Hash) -> Result<Option<bool>> {
-        let Some((files, is_original)) = &self.files else { return Ok(None) };
-        claim::make(&files.log.folder, claim, *is_original)
+    /// Keeps the relay from starting again. It leaves what may be a copy alone.
+    pub fn bar(&self) -> Result<()> {
+        self.original.iter().try_for_each(|it| bar::make(&it.log.folder))
     }
 }

@@ -40,7 +40,7 @@ pub enum Reply {
     Listed(Listed),
     /// For each mailbox of a [`Request::Compare`]: heads that two sites hold.
     Held(Vec<Vec<Head>>),
-    /// These mailboxes lack some of what was given. After a restore they have a `Lost` gap.
+    /// These mailboxes lack some of what was given, or name an object that the bucket lacks.
     Given(Vec<JournalId>),
     /// This says why. A twin may do better, or this relay later.
     Refused(String),

@@ -31,12 +31,12 @@ pub enum Entry {
     PushRecord(PeerKey, ByteBuf),
 }
 
-/// Where entries come from.
+/// Where entries come from. Either may be of any age, so its word that a mailbox was filled counts for nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
-    /// It may be of any age, so its word that a mailbox was filled counts for nothing.
+    /// A backup of cells.
     Backup,
-    /// Its slips were made for this service as it is now.
+    /// An old relay or service. A full cell refuses its entries.
     Import,
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::journal::{Holding, Journal};
+use crate::journal::{Away, Holding, Journal};
 use crate::relay::twins::gifts::Pages;
 use crate::relay::twins::wire::Want;
 use crate::rows::Rows;
@@ -62,15 +62,19 @@ impl Page {
     }
 
     /// Whether it has the place of any body in place of that body.
-    pub(super) fn needs_bucket(&self) -> bool {
-        let mut rest = &self.messages[..];
-        let mut messages = std::iter::from_fn(|| {
-            let message;
-            (message, rest) = Message::read(rest)?;
-            message
-        });
-        messages
-            .any(|it| it.run().is_some_and(|run| run.bodies.iter().any(|it| it.away().is_some())))
+    pub fn needs_bucket(&self) -> bool {
+        !self.bodies_away().is_empty()
+    }
+
+    /// Those places.
+    pub(in crate::relay) fn bodies_away(&self) -> Vec<Away> {
+        let (mut rest, mut all) = (&self.messages[..], Vec::new());
+        while let Some((Some(message), after)) = Message::read(rest) {
+            let bodies = message.run().into_iter().flat_map(|run| &run.bodies);
+            all.extend(bodies.filter_map(|it| it.away().copied()));
+            rest = after;
+        }
+        all
     }
 }
 

@@ -30,8 +30,14 @@ impl Mailboxes {
             match entry {
                 Entry::PushRecord(phone, record) => records.push((*phone, record.to_vec())),
                 Entry::Page(page) => {
-                    let take = |it: &mut Mailbox| self.take_page(it, (source, page), clock());
+                    let take = |it: &mut Mailbox| self.take_page(it, page, clock());
                     incomplete.extend((!self.locked(page.id, take)?).then_some(page.id));
+                    // An import has checked its objects, and a backup has only their places.
+                    if source == Source::Backup && page.is_last() {
+                        let found = self.finds_objects(page.id, clock())?;
+                        let has_all = found.or_else(|_| refuse("its bucket does not answer"))?;
+                        incomplete.extend((!has_all).then_some(page.id));
+                    }
                     self.shrink(clock())?;
                 }
             }
@@ -58,12 +64,7 @@ impl Mailboxes {
     }
 
     /// Returns whether the mailbox holds all that it should by now.
-    fn take_page(
-        &self,
-        mailbox: &mut Mailbox,
-        (source, page): (Source, &Page),
-        now: Time,
-    ) -> Result<bool> {
+    fn take_page(&self, mailbox: &mut Mailbox, page: &Page, now: Time) -> Result<bool> {
         // No phone could read those values, and none would give them again.
         if !self.objects.has_bucket() && page.needs_bucket() {
             let why = "some values are in a bucket, but its settings have no `[bucket]`";
@@ -91,16 +92,7 @@ impl Mailboxes {
         };
         match mailbox.look(self, now, holds_all)?.filter(|_| fate != Fate::Dropped) {
             None => failure(),
-            // The import does not vouch for it, and may do so once another old relay has brought what it lacks.
-            Some(false) if source == Source::Import && page.is_last() => Ok(false),
             Some(false) => mailbox.open_lost_gap(self, now).map(|()| false),
-            Some(true) if source == Source::Import && page.is_last() => {
-                let goods = Goods { messages: &[], slip: &slip };
-                match mailbox.take_from_twin(self, (goods, Share::Last), now)? {
-                    Fate::Taken => Ok(true),
-                    _ => failure(),
-                }
-            }
             Some(true) => Ok(true),
         }
     }

@@ -1,4 +1,4 @@
-//! No answer is current while an old relay may have mail that the cell lacks.
+//! From the first import on, no answer is current until the wait has ended and a quorum of guardians has spoken.
 
 use super::backups::ALL;
 use super::certainty::OUT_MS;
@@ -7,7 +7,7 @@ use super::*;
 use crate::Contact;
 use crate::backup::{Entry, Reply, Request, Source};
 use crate::crypto::Rng;
-use crate::import::OldStore;
+use crate::import::{OldStore, copy_objects};
 use crate::proposal::Span;
 use crate::relay::forgetting::start_again;
 use crate::relay::mailbox::Replica;
@@ -29,7 +29,9 @@ impl Trio {
     /// Signs the next layout, which names all of `OLD`.
     fn sign_awaiting(&mut self, awaited: &[PeerKey]) {
         let (last, secret) = (&self.layout, SigningSecret::from_bytes([9; 32]));
-        let mut plan = last.awaiting(&OLD.into(), 0);
+        let ended = last.awaited().find(|key| !awaited.contains(key));
+        let mut plan =
+            ended.map_or(last.awaiting(&OLD.into()), |it| last.not_awaiting(it).unwrap());
         plan.imports.iter_mut().for_each(|it| it.is_awaited = awaited.contains(&it.key));
         self.layout =
             Layout::sign(last.number() + 1, plan, last.service(), &secret).unwrap().into();
@@ -48,10 +50,20 @@ impl Trio {
         self.run(MOMENT_MS);
     }
 
+    /// No relay is current before the third guardian's word, and all are after it.
+    #[track_caller]
+    fn assert_needs_a_quorum(&mut self, people: &People) {
+        for index in 0..3 {
+            assert_eq!(Site::ALL.map(|site| self.gap_at(site, people)), [Some(Gap::Lost); 3]);
+            self.witness(A, people, index, Vec::new());
+        }
+        assert_eq!(Site::ALL.map(|site| self.gap_at(site, people)), [None; 3]);
+    }
+
     fn pages_of(&mut self, (key, old): (PeerKey, &mut Trio), people: &People) -> Vec<Entry> {
         let (now, layout) = (old.now(), &*self.layout.clone());
         let mailboxes = old.relay(A).mailboxes();
-        let store = OldStore { mailboxes, key, layout, is_final: true, is_last_word: true };
+        let store = OldStore { mailboxes, key, layout, is_final: true };
         let mut mailbox = store.open(people.id, now).unwrap();
         if let Reply::Held(mut held) = self.request(B, Request::Compare(vec![mailbox.tips()])).1 {
             mailbox.leave_out(held.remove(0)).unwrap();
@@ -76,7 +88,7 @@ fn saves_go_through_while_an_import_is_awaited_and_no_quorum_ends_that() {
     trio.await_only(&OLD[1..]);
     assert_eq!(Site::ALL.map(|site| trio.gap_at(site, &people)), [Some(Gap::Lost); 3]);
     trio.await_only(&[]);
-    assert_eq!(Site::ALL.map(|site| trio.gap_at(site, &people)), [None; 3]);
+    trio.assert_needs_a_quorum(&people);
 }
 
 #[test]
@@ -86,56 +98,74 @@ fn guardians_who_spoke_while_an_old_relay_ran_do_not_vouch_for_its_lost_mailbox(
     assert!(trio.import((OLD[0], &mut old_relay(&people, [])), &people));
     (0..3).for_each(|index| trio.witness(A, &people, index, Vec::new()));
     trio.await_only(&[]);
-    assert_eq!(trio.gap_at(B, &people), Some(Gap::Lost));
-    (0..3).for_each(|index| trio.witness(A, &people, index, Vec::new()));
-    assert_eq!(trio.gap_at(B, &people), None);
+    trio.assert_needs_a_quorum(&people);
 }
 
 #[test]
-fn a_mailbox_that_was_current_before_the_wait_stays_so_only_if_all_its_old_relays_vouch() {
-    for count in 0..=OLD.len() {
+fn a_journal_that_the_cell_has_founded_before_the_wait_ends_needs_a_quorum_too() {
+    for (is_before, count) in [true, false].into_iter().flat_map(|it| [0, 1, 2].map(|n| (it, n))) {
         let (people, mut trio) = (People::new(1), Trio::new());
-        trio.found(&people);
-        assert_eq!(trio.gap_at(B, &people), None);
+        is_before.then(|| trio.found(&people));
         trio.await_only(&OLD);
+        trio.found(&people);
         for key in &OLD[..count] {
             assert!(trio.import((*key, &mut old_relay(&people, [])), &people));
         }
         trio.await_only(&[]);
-        assert_eq!(trio.gap_at(B, &people).is_none(), count == OLD.len());
+        trio.assert_needs_a_quorum(&people);
     }
 }
 
 #[test]
-fn only_the_first_wait_of_a_service_that_has_lost_nothing_can_be_vouched_for() {
-    let (first, secret) = (Trio::new().layout, SigningSecret::from_bytes([9; 32]));
-    let next = |last: &Layout, plan| {
-        Layout::sign(last.number() + 1, plan, last.service(), &secret).unwrap()
+fn a_journal_that_is_founded_after_the_wait_is_current_though_an_import_is_repeated() {
+    let (people, mut trio) = (People::new(1), Trio::new());
+    trio.await_only(&OLD);
+    trio.await_only(&[]);
+    trio.found(&people);
+    assert!(trio.import((OLD[0], &mut old_relay(&people, [])), &people));
+    assert_eq!(trio.layout.not_awaiting(OLD[0]).as_ref(), Ok(trio.layout.plan()));
+    assert_eq!(trio.gap_at(B, &people), None);
+}
+
+#[test]
+fn each_body_of_an_object_is_checked_in_either_bucket() {
+    let people = People::new(1);
+    let (mut old, from) = with_bucket(&people);
+    old.give(A, &people, chunks(&people, 20).0);
+    old.run(HAUL_MS);
+    let pages = old.backup(A, &people);
+    let sound = from.state().objects.clone();
+    let copy_to_one_with = |objects| {
+        let to = MemoryBucket::default();
+        to.state().objects = objects;
+        let copy = |it: &Entry| match it {
+            Entry::Page(page) => copy_objects(page, Some(&from), &to).unwrap(),
+            Entry::PushRecord(..) => true,
+        };
+        (pages.iter().all(copy), to.state().objects == sound)
     };
-    let awaiting = |last: &Layout, key, run| next(last, last.awaiting(&[key].into(), run));
-    let mut renewed = first.plan().clone();
-    renewed.holdings.iter_mut().for_each(|it| it.generation = first.number() + 1);
-    let (waiting, renewed) = (awaiting(&first, OLD[0], 0), next(&first, renewed));
-    let can_vouch = |it: Layout| it.generation_of(&[0; 32]) == crate::layout::IMPORT_GENERATION;
-    assert!(can_vouch(awaiting(&waiting, OLD[0], 1)));
-    assert!(!can_vouch(awaiting(&waiting, OLD[1], 1)) && !can_vouch(awaiting(&renewed, OLD[0], 1)));
-    assert_ne!(waiting.claim_on(OLD[0]), awaiting(&first, OLD[0], 1).claim_on(OLD[0]));
+    let mut cut = sound.clone();
+    cut.values_mut().for_each(|it| it.truncate(10));
+    assert_eq!([Default::default(), cut.clone()].map(copy_to_one_with), [(true, true); 2]);
+    *from.state().objects.values_mut().next().unwrap().last_mut().unwrap() ^= 1;
+    assert_eq!([Default::default(), cut].map(copy_to_one_with), [(false, false); 2]);
+    assert_eq!(copy_to_one_with(sound.clone()), (true, true));
 }
 
 #[test]
-fn a_journal_that_is_founded_between_two_imports_needs_the_second_to_have_it() {
-    for has_mailbox in [true, false] {
-        let (people, mut trio) = (People::new(1), Trio::new());
-        trio.await_only(&OLD[1..]);
-        trio.found(&people);
-        has_mailbox.then(|| trio.import((OLD[1], &mut old_relay(&people, [])), &people));
-        trio.await_only(&[]);
-        assert_eq!(trio.gap_at(B, &people).is_none(), has_mailbox);
-    }
+fn a_restore_names_a_mailbox_whose_objects_the_bucket_lacks() {
+    let people = People::new(1);
+    let ((mut old, its), (mut new, other)) = (with_bucket(&people), with_bucket(&people));
+    old.give(A, &people, chunks(&people, 20).0);
+    old.run(HAUL_MS);
+    let restore = Request::Give(Source::Backup, old.backup(A, &people));
+    assert_eq!(new.request(A, restore.clone()).1, Reply::Given(vec![people.id]));
+    other.state().objects = its.state().objects.clone();
+    assert_eq!(new.request(A, restore).1, Reply::Given(Vec::new()));
 }
 
 #[test]
-fn an_early_question_costs_no_refill_under_a_list_that_names_only_the_service() {
+fn an_early_question_costs_no_second_refill_under_a_list_that_names_only_the_service() {
     let (people, mut trio) = (People::new(1), Trio::new());
     let service = Contact { key: trio.layout.service(), address: None };
     for site in Site::ALL {
@@ -148,7 +178,7 @@ fn an_early_question_costs_no_refill_under_a_list_that_names_only_the_service() 
     trio.fetch(B, &people);
     assert!(OLD.iter().all(|key| trio.import((*key, &mut old), &people)));
     trio.await_only(&[]);
-    assert_eq!(trio.gap_at(B, &people), None);
+    trio.assert_needs_a_quorum(&people);
 }
 
 #[test]
@@ -176,6 +206,7 @@ fn a_save_that_waited_for_a_refill_comes_across_once_the_cell_has_what_it_follow
     assert!(trio.import((OLD[1], &mut whole), &people));
     assert!(trio.import((OLD[0], &mut trimmed), &people));
     trio.await_only(&[]);
+    trio.assert_needs_a_quorum(&people);
     let phone = trio.fetch(C, &people);
     assert!(trio.was_shown(phone, &people, waiting) && trio.gap(phone).is_none());
 }
@@ -207,7 +238,8 @@ fn a_compaction_between_two_imports_comes_across() {
         old.compact(&people, head, Span { first: 1, count: 6 });
         assert!(trio.import((OLD[1], &mut old), &people));
         trio.await_only(&[]);
-        assert!(trio.holds(B, &people, head) && trio.gap_at(B, &people).is_none());
+        assert!(trio.holds(B, &people, head));
+        trio.assert_needs_a_quorum(&people);
         let bytes: usize = trio.backup(B, &people).iter().map(Entry::bytes).sum();
         assert_eq!(bytes / CHUNK_BYTES, 2);
     }
@@ -281,6 +313,7 @@ fn whatever_is_killed_a_current_answer_has_the_mail_of_both_old_relays() {
             check(&mut trio, victim);
         }
         trio.run(OUT_MS);
+        trio.assert_needs_a_quorum(&people);
         assert!(Site::ALL.into_iter().all(|site| check(&mut trio, site)), "seed {seed}");
     }
 }

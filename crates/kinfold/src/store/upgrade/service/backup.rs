@@ -39,10 +39,8 @@ pub(crate) struct OldBackup {
 
 /// What one partition holds. Its mailboxes stay in the file.
 pub(crate) struct OldPartition {
-    pub number: usize,
+    number: usize,
     pub depot: PartitionDepot,
-    /// The sum of its heads' tags, which each commit changes.
-    pub tags: i128,
     pub push_records: Vec<(PeerKey, Vec<u8>)>,
     pub banned: Vec<JournalId>,
     pub admitted: Vec<JournalId>,
@@ -88,8 +86,8 @@ impl OldBackup {
             return (self.read_bytes == self.bytes).then_some(None).ok_or(Error::Invalid(goes_on));
         }
         let (number, depot) = (self.next, PartitionDepot::new(self.file.clone()));
-        let (tags, push_records, banned, admitted) = Default::default();
-        let mut partition = OldPartition { number, depot, tags, push_records, banned, admitted };
+        let (push_records, banned, admitted) = Default::default();
+        let mut partition = OldPartition { number, depot, push_records, banned, admitted };
         loop {
             let at = self.read_bytes;
             let damaged =
@@ -164,8 +162,7 @@ impl OldPartition {
                 let (id, number) = its_name.split_last_chunk()?;
                 self.depot.pages.insert((JournalId(name(id)?), *number), *page);
             }
-            (2, [_count, (tag, _), _held_bytes, (id, _), (_, slabs), (_, tail)]) => {
-                self.tags += i128::from(i64::from_be_bytes((*tag).try_into().ok()?));
+            (2, [_count, _tag, _held_bytes, (id, _), (_, slabs), (_, tail)]) => {
                 self.depot.heads.insert(JournalId(name(id)?), Head { slabs: *slabs, tail: *tail });
             }
             (4, [(phone, _), (record, _)]) => {

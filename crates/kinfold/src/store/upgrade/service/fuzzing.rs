@@ -1,6 +1,6 @@
 //! The backup of a service on PostgreSQL.
 //!
-//! Each input is read as a file, as the generations, as the records of the first partition, and as the base and the
+//! Each input is read as a file, as the records of the first partition, and as the base and the
 //! tail of a mailbox. The last two get checksums that pass.
 
 use std::io::Write;
@@ -10,8 +10,8 @@ use kinfold_core::fuzzing::Target;
 use kinfold_core::{Bin, Depot, DiskError, JournalId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::OldBackup;
 use super::backup::{COPY_START, MAGIC};
-use super::{Generations, OldBackup};
 use crate::store::{BinName, put_bytes};
 use crate::{Error, Result};
 
@@ -29,12 +29,10 @@ fn seeds() -> Vec<Vec<u8>> {
     let lists = [record(4, &[&ID.0, b"push"]), record(5, &[&ID.0]), record(6, &[&ID.0])];
     let records = [&mailbox(pieces.into_iter())[..], &lists].concat();
     assert_eq!(read(&file(&records)), Ok(2));
-    let generations = b"number,generation\n0,3864527110236418011,-7,broken\n".into();
-    vec![file(&records), records.join(&END), pieces.join(&END), generations]
+    vec![file(&records), records.join(&END), pieces.join(&END)]
 }
 
 fn run(input: &[u8]) {
-    Generations::default().add(&String::from_utf8_lossy(input)).ok();
     let parts = || input.split(|byte| *byte == END);
     let records = Vec::from_iter(parts().map(Vec::from));
     for bytes in [input.into(), file(&records), file(&mailbox(parts()))] {

@@ -34,8 +34,6 @@ pub(super) struct Head {
 
 pub(crate) struct PartitionDepot {
     file: Arc<File>,
-    /// A mailbox that was last used in another may have been put back since.
-    pub generation: u64,
     pub(super) heads: BTreeMap<JournalId, Head>,
     /// Slabs and leaves, by their numbers.
     pub(super) pages: BTreeMap<(JournalId, [u8; 8]), Span>,
@@ -49,7 +47,7 @@ struct Leaves {
 
 impl PartitionDepot {
     pub(super) fn new(file: Arc<File>) -> Self {
-        Self { file, generation: 0, heads: BTreeMap::new(), pages: BTreeMap::new() }
+        Self { file, heads: BTreeMap::new(), pages: BTreeMap::new() }
     }
 }
 
@@ -81,7 +79,7 @@ impl Depot for PartitionDepot {
     }
 
     fn stint(&self) -> Stint {
-        Stint { folder: self.generation, id: 0 }
+        Stint { folder: 0, id: 0 }
     }
 
     fn forget(&self, _: Bin) -> Result<(), DiskError> {

@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""If an old relay's log is cut off just before an acknowledged save, one guardian's wake after the import makes up for it.
-
-A phone that wakes before any such guardian is past what it can tell, as on the old relay: see docs/guarantees.md.
-"""
+"""If an old relay's log is cut off just before an acknowledged save, no wake catches up without it after the import."""
 
 import glob
 import os
@@ -29,7 +26,6 @@ change(["a0", "b0", "c0"])
 need(becomes_whole(), "the cell is whole")
 done = service("import", f"{D}/r0/relay.toml", "--relay", links.contacts[0])
 need(done.returncode in (0, 4), done.stderr)
-wake(GUARDIANS[0])
 if wake("tablet") == [0] and not has("tablet", "later"):
     sys.exit("it has caught up without the save")
 wake(*GUARDIANS)
