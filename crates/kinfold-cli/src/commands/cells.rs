@@ -193,9 +193,14 @@ fn catching_up_lines(cell: Cell, figures: &CellFigures, layout: &Layout) -> Vec<
     if let count @ 1.. = figures.damaged_mailboxes {
         lines.push(format!("Damaged mailboxes that its twins have yet to refill: {count}."));
     }
+    lines.extend(figures.is_short.then(|| "Its disk has no room for more.".into()));
+    lines.extend(figures.is_slow.then(|| "Its disk is too slow.".into()));
+    let name = |site| layout.relay_of(cell, site).map_or("", |post| &post.name);
+    let slow = figures.twins.iter().filter(|it| it.is_slow);
+    lines.extend(slow.map(|it| format!("{} confirms later than phones wait.", name(it.site))));
     lines.extend(figures.arrival.map(|arrival| format!("In the move, it {arrival}.")));
     for twin in figures.twins.iter().filter(|twin| twin.partitions_behind > 0) {
-        let name = layout.relay_of(cell, twin.site).map_or("", |post| &post.name);
+        let name = name(twin.site);
         let (behind, pulled) = (twin.partitions_behind as usize, twin.mailboxes_pulled);
         let behind = counted(behind, "partition");
         lines.push(format!("Behind {name} in {behind}. Mailboxes taken so far: {pulled}."));

@@ -293,6 +293,12 @@ impl Command {
             Goal::Staff(staffing) => {
                 let plan = staffing.plan_after(layout)?;
                 check_twins(staffing, layout, replies)?;
+                if let Some(why) = why_still_needed(staffing, layout, replies) {
+                    return match is_late {
+                        true => Err(Error::Refused(format!("{why} `service status` says why"))),
+                        false => Ok(Err(Step::Wait(why))),
+                    };
+                }
                 return Ok(unless_present(plan));
             }
             Goal::Move(partitions, to) => {
@@ -349,6 +355,20 @@ fn check_twins(staffing: &Staffing, layout: &Layout, replies: &Replies) -> Resul
         }
     }
     Ok(())
+}
+
+/// Why a relay that still answers may not go yet, as its twins could not do without it.
+fn why_still_needed(staffing: &Staffing, layout: &Layout, replies: &Replies) -> Option<String> {
+    let cells = &layout.busy_cells() - &staffing.lost;
+    let old = cells.into_iter().flat_map(|cell| staffing.dismissed(layout, cell));
+    old.filter(|old| replies.contains_key(&old.key)).find_map(|old| {
+        let [one, other] = old.site.others();
+        [(one, other), (other, one)].into_iter().find_map(|(own, twin)| {
+            let post = layout.relay_of(old.cell?, own)?;
+            (!figures(replies, post)?.is_level_with(twin))
+                .then(|| format!("{} cannot do without {} yet.", post.name, old.name))
+        })
+    })
 }
 
 /// The stage that follows, which is none after the last. Each reply is of a relay that has synced this one.

@@ -107,8 +107,12 @@ impl Mailboxes {
 
     /// Whether a sync has run for so long that no link should wait for it.
     pub fn is_disk_hung(&self, now: Time) -> bool {
-        let is_hung = |at_ms: u64| at_ms + HUNG_SYNC_MS <= now.monotonic_ms;
-        lock(&self.commits.queue).began_ms.is_some_and(is_hung)
+        self.sync_ms(now) >= HUNG_SYNC_MS
+    }
+
+    /// For how long the present sync has run.
+    pub(super) fn sync_ms(&self, now: Time) -> u64 {
+        lock(&self.commits.queue).began_ms.map_or(0, |at_ms| now.monotonic_ms.saturating_sub(at_ms))
     }
 
     /// Has the next commit save and sync a mailbox.

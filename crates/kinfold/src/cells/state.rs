@@ -7,15 +7,18 @@ use serde::Serialize;
 
 use super::{PeerStatus, RelayReport};
 
+/// Two clocks that count whole milliseconds may differ by this.
+const ROUNDING_MS: u64 = 2;
+
 /// How a cell is, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CellState {
-    /// Each relay has caught up with both twins since it last met them. Any one may be restarted.
+    /// Any one relay may go now, with no confirmed save lost and no wake failed.
     Whole,
     /// All three work together, and will be whole.
     CatchingUp,
-    /// Two sure relays work together, and the third is missing.
+    /// Two sure relays work together, and the third is missing, full or slow.
     Reduced,
     /// Two relays work together, but no two sure ones.
     Doubted,
@@ -28,9 +31,12 @@ impl CellState {
     pub fn of(cell: Cell, layout: &Layout, reports: &[RelayReport]) -> Self {
         let own = Vec::from_iter(reports.iter().filter(|report| report.cell == Some(cell)));
         let pairs = own.iter().tuple_combinations();
-        let pairs = Vec::from_iter(
-            pairs.filter(|(a, b)| a.link_to(&b.name).or(b.link_to(&a.name)).is_some()),
-        );
+        let works = |a: &RelayReport, b: &RelayReport| {
+            (a.link_to(&b.name).or(b.link_to(&a.name)).is_some())
+                && a.may_confirm_with(b, layout)
+                && b.may_confirm_with(a, layout)
+        };
+        let pairs = Vec::from_iter(pairs.filter(|(a, b)| works(a, b)));
         match pairs.len() {
             0 => Self::Down,
             3 if own.iter().all(|report| report.is_level(cell, layout)) => Self::Whole,
@@ -57,17 +63,23 @@ impl RelayReport {
         self.status.as_ref()?.twins.iter().find(|twin| twin.name == name && twin.fault.is_none())
     }
 
-    /// A relay stays sure while it is cut off, and misses all that its twins confirm meanwhile.
+    /// One that has not answered may still do so.
+    fn may_confirm_with(&self, twin: &Self, layout: &Layout) -> bool {
+        let post = layout.relays().iter().find(|it| it.name == twin.name);
+        self.figures().zip(post).is_none_or(|(it, post)| it.confirms_with(post.site))
+    }
+
+    /// A relay of the first release with cells shows a bad disk only by its health, and counts tours of former links.
     fn is_level(&self, cell: Cell, layout: &Layout) -> bool {
-        let has_caught_up = |twin: &TwinFigures| {
+        let is_of_this_link = |twin: &TwinFigures| {
             let link = layout.relay_of(cell, twin.site).and_then(|post| self.link_to(&post.name));
             let since = twin.caught_up_ms_ago.zip(link);
-            twin.partitions_behind == 0
-                && since.is_some_and(|(ago_ms, link)| ago_ms <= link.linked_ms)
+            since.is_some_and(|(ago_ms, link)| ago_ms <= link.linked_ms + ROUNDING_MS)
         };
-        let is_level =
-            |it: &CellFigures| it.damaged_mailboxes == 0 && it.twins.iter().all(has_caught_up);
-        self.is(Certainty::Sure) && self.figures().is_some_and(is_level)
+        self.status.as_ref().is_some_and(|it| it.unhealthy.is_none())
+            && self
+                .figures()
+                .is_some_and(|it| it.is_whole() && it.twins.iter().all(is_of_this_link))
     }
 }
 
@@ -90,13 +102,14 @@ mod tests {
             let twins = layout.twins_of(post).map(|twin| {
                 let figures = json!({
                     "site": twin.site, "silent_ms": 0, "queued_bytes": 0, "partitions_behind": 0,
-                    "mailboxes_pulled": 0, "caught_up_ms_ago": 500,
+                    "mailboxes_pulled": 0, "caught_up_ms_ago": 500, "certainty": "Sure", "is_slow": false,
                 });
                 (json!({ "name": twin.name, "linked_ms": 1000 }), figures)
             });
             let (links, figures): (Vec<_>, Vec<_>) = twins.unzip();
-            let mut status = json!({ "twins": links, "cell": {
-                "certainty": "Sure", "is_cut_off": false, "damaged_mailboxes": 0, "waiting_mailboxes": 0,
+            let mut status = json!({ "unhealthy": null, "twins": links, "cell": {
+                "certainty": "Sure", "is_cut_off": false, "is_short": false, "is_slow": false,
+                "damaged_mailboxes": 0, "waiting_mailboxes": 0,
                 "counts": kinfold_core::CellCounts::default(), "twins": figures,
             }});
             for (_, field, value) in changes.iter().filter(|change| change.0 == index) {
@@ -114,13 +127,23 @@ mod tests {
         assert_eq!(state(&[]), CellState::Whole);
         for (field, value) in [
             ("/cell/twins/0/partitions_behind", json!(1)),
-            ("/cell/twins/1/caught_up_ms_ago", json!(1001)),
+            ("/cell/twins/1/caught_up_ms_ago", json!(1003)),
+            ("/unhealthy", json!("the disk is full")),
             ("/cell/damaged_mailboxes", json!(1)),
             ("/cell/certainty", json!("Unsure")),
             ("/cell/certainty", json!("New")),
         ] {
             assert_eq!(state(&[(1, field, value)]), CellState::CatchingUp, "{field}");
         }
+    }
+
+    #[test]
+    fn a_relay_that_is_full_or_slow_counts_as_missing() {
+        for field in ["/cell/is_short", "/cell/is_slow"] {
+            assert_eq!(state(&[(2, field, json!(true))]), CellState::Reduced);
+            assert_eq!(state(&[1, 2].map(|it| (it, field, json!(true)))), CellState::Down);
+        }
+        assert_eq!(state(&[(0, "/cell/twins/1/is_slow", json!(true))]), CellState::Reduced);
     }
 
     #[test]

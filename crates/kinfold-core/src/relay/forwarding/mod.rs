@@ -168,9 +168,13 @@ impl Forwarder {
         lock(&self.trunks).values().for_each(|trunk| trunk.wake());
     }
 
-    /// The cells of which no relay serves this one's phones.
+    /// The cells with partitions of which no relay serves this one's phones.
     pub fn unserved_cells(&self, now: Time) -> Vec<Cell> {
-        self.layout().cells().into_iter().filter(|cell| self.route(*cell, now).is_none()).collect()
+        self.layout()
+            .busy_cells()
+            .into_iter()
+            .filter(|cell| self.route(*cell, now).is_none())
+            .collect()
     }
 
     /// Counts since it was made.
@@ -281,7 +285,7 @@ impl Forwarder {
         }
         let has_lasted = *first_ms + LOST_AFTER_MS <= now_ms;
         drop(unserved);
-        match has_lasted && self.unserved_cells(now).len() < self.layout().cells().len() {
+        match has_lasted && self.unserved_cells(now).len() < self.layout().busy_cells().len() {
             true => Unserved::Lost,
             false => Unserved::Here,
         }

@@ -91,7 +91,7 @@ impl Mailbox {
         (relay, now): (&Mailboxes, Time),
     ) -> Result<()> {
         let is_calm = |_: &InCell| {
-            relay.is_cell_whole()
+            relay.are_all_three_sure()
                 && relay.leads_alone(self.id)
                 && relay.twins_know(Revision::SECOND)
         };

@@ -84,7 +84,7 @@ impl Mailboxes {
         clock: &dyn Fn() -> Time,
     ) -> Result<bool> {
         // A twin that is away or unsure could not object.
-        let is_whole = self.is_cell_whole();
+        let is_whole = self.are_all_three_sure();
         let is_watched = |id| self.twins.is_none() || (is_whole && self.leads_alone(id));
         let Ok((warrants, mut is_done)) = patrol.count(bucket, clock, is_watched) else {
             return Ok(false);

@@ -25,7 +25,7 @@ pub(super) struct CatchingUp {
     pub has_taken_all: bool,
     /// And whether the twin has said that it is level with the third.
     pub is_level: bool,
-    /// When the last one ended.
+    /// When the last one ended, unless this relay may have missed rounds since.
     pub ended_ms: Option<u64>,
     /// Whether this disk has changed since the last one began, and whether the twin's may have.
     pub has_changed: bool,

@@ -10,7 +10,7 @@ use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
 use crate::relay::stake::Settled;
-use crate::relay::{Mailboxes, Revision, lock};
+use crate::relay::{CELL_WAIT_MS, Mailboxes, Revision, lock};
 use crate::{JournalId, Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.
@@ -55,6 +55,9 @@ pub enum TwinEnd {
     /// The twin has long owed a reply.
     #[error("the twin does not reply")]
     Silent,
+    /// A greeting would tell the twin that this relay can end rounds again.
+    #[error("this relay's disk hangs")]
+    Hung,
     /// The twin's queue is full.
     #[error("the twin has fallen too far behind")]
     Behind,
@@ -200,6 +203,9 @@ impl TwinLink {
         if self.peer == Peer::Other(self.site) && revision < Revision::SECOND {
             return Err(TwinEnd::NeedsUpgrade);
         }
+        if self.lane == TwinLane::Rounds && self.relay.sync_ms(now) >= CELL_WAIT_MS {
+            return Err(TwinEnd::Hung);
+        }
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
         let Membership { layout, cell, site } = twins.membership();
@@ -331,11 +337,12 @@ impl Twin {
         outbox.end.get_or_init(|| end);
         outbox.waker.iter().for_each(Waker::wake_by_ref);
         self.pulls.retain(|_, pull| lane == TwinLane::Bulk && pull.lane != lane);
-        self.catching_up.tour = None;
+        (self.catching_up.tour, self.catching_up.ended_ms) = (None, None);
         if lane == TwinLane::Rounds {
             (self.unsynced, self.syncing, self.fills) = Default::default();
             (self.report, self.told, self.spells, self.levelling) = Default::default();
             self.replied = self.offered;
+            self.pace.forget_round();
         }
     }
 }

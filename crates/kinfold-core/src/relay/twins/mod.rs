@@ -9,7 +9,7 @@
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
 //! | `new_disks.rs` | How a disk stops being new if a twin restarts before it is filled |
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
-//! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
+//! | `link.rs`, `wire.rs`, `reach.rs`, `pace.rs` | One connection, what crosses it, and which twins are in reach and in time |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
@@ -34,6 +34,7 @@ mod moves;
 mod new_disks;
 mod objects;
 mod offers;
+mod pace;
 mod pulls;
 mod reach;
 mod rounds;
@@ -155,6 +156,7 @@ struct Twin {
     /// Since when it has had no link, or has owed a reply and said nothing.
     silent_ms: Option<u64>,
     spells: spells::Spells,
+    pace: pace::Pace,
     /// Whether that has lasted for [`CELL_WAIT_MS`].
     is_out: bool,
     /// When its greeting came on the lane of rounds.

@@ -25,7 +25,7 @@ impl Mailboxes {
 
     /// Those of its two twins. There are none unless the cell is whole, since a disk that is being filled lacks notes.
     pub(in crate::relay) fn generations_of_twins(&self) -> Vec<u64> {
-        let Some(twins) = self.twins.as_ref().filter(|_| self.is_cell_whole()) else {
+        let Some(twins) = self.twins.as_ref().filter(|_| self.are_all_three_sure()) else {
             return Vec::new();
         };
         twins.state().twins.values().filter_map(|twin| twin.generation).collect()

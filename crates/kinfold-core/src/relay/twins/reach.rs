@@ -53,7 +53,7 @@ impl State {
 
 impl Mailboxes {
     /// Whether this relay and both its twins are sure and in reach. One that is in no cell always is.
-    pub fn is_cell_whole(&self) -> bool {
+    pub fn are_all_three_sure(&self) -> bool {
         self.twins.as_ref().is_none_or(|twins| {
             let state = self.reviewed_state(twins);
             (state.disk.certainty == Certainty::Sure && state.disk.damaged.is_empty())
@@ -87,6 +87,11 @@ impl Mailboxes {
         }
         let all_out_ms = state.twins.values().map(Twin::out_ms).max().unwrap_or(0);
         state.is_full = self.is_disk_full();
+        // It takes no goods meanwhile, and so has to catch up afterwards.
+        for twin in state.twins.values_mut().filter(|_| state.is_full) {
+            twin.catching_up.ended_ms = None;
+            twin.tour_soon(now);
+        }
         let is_short = twins.depot.is_short();
         let roomy = state.twins.values().filter(|it| !it.is_out && !it.report.is_short).count();
         let is_any_short = state.twins.values().any(|it| it.report.is_short);

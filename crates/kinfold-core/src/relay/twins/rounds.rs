@@ -269,6 +269,7 @@ impl Mailboxes {
             let mut state = self.reviewed_state(twins);
             for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
                 twin.offered = round;
+                twin.pace.note_offer(round, now.monotonic_ms);
                 twin.send_encoded(TwinLane::Rounds, offers);
             }
             self.review_twins(twins, &mut state, now);
@@ -312,6 +313,8 @@ impl Mailboxes {
 impl TwinLink {
     pub(super) fn on_holds(&self, Holds { round, id, equal }: Holds, now: Time) -> Settled {
         let settled = self.on_reply(round, now, |state| {
+            let now_ms = state.now_ms;
+            state.twins.entry(self.site).and_modify(|it| it.pace.note_synced(round, now_ms));
             let mut settled = state.advance(id, self.site, |it| it.given = it.given.max(round));
             if let Some(certainty) = equal {
                 settled.join(state.advance(id, self.site, |it| it.note_taken(round, certainty)));

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold_core::layout::{Kept, Layout, Post};
-use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Revision, Time, TwinLane};
+use kinfold_core::{
+    CELL_WAIT_MS, CellFigures, Forwarder, Mailboxes, Membership, PeerKey, Revision, Time, TwinLane,
+};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -137,11 +139,15 @@ impl Between {
     pub fn check_health(&self, opening: &Opening, now: Time) -> Result<()> {
         let unserved = opening.forwarder.as_ref().map(|it| it.unserved_cells(now).len());
         let fault = |twin: PeerStatus| Some(format!("{}: {}", twin.name, twin.fault?));
+        let is_alone = |it: CellFigures| it.twins.iter().all(|it| it.silent_ms >= CELL_WAIT_MS);
         match self.twins().into_iter().map(fault).collect::<Option<Vec<_>>>() {
             Some(faults) if !faults.is_empty() => {
                 Err(Error::Io(format!("it reaches no twin ({})", faults.join("; "))))
             }
-            _ if unserved == Some(self.layout().cells().len()) => {
+            _ if opening.mailboxes.cell_figures(now).is_some_and(is_alone) => {
+                Err(Error::Io("it reaches no twin that replies".into()))
+            }
+            _ if unserved == Some(self.layout().busy_cells().len()) => {
                 Err(Error::Io("it reaches no relay that serves, in any cell".into()))
             }
             _ => Ok(()),

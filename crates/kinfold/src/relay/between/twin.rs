@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use kinfold_core::{Revision, TwinLane, TwinLink};
+use tokio::sync::OwnedMutexGuard;
 use tokio::task::JoinHandle;
 
 use super::Context;
@@ -22,6 +23,8 @@ pub async fn pump(
     (turn, lane, revision): (&mut Turn, TwinLane, Revision),
     reader: Reader,
 ) -> io::Result<Infallible> {
+    // While the last link's work is stuck on the disk, the twin must get no greeting.
+    let held = turn.worker().await;
     let (bell, connection) = (Arc::<Bell>::default(), reader.connection.clone());
     let (waker, now) = (Waker::from(bell.clone()), context.service.clock.now());
     let link = Arc::new(TwinLink::new(
@@ -33,7 +36,7 @@ pub async fn pump(
     turn.succeed(&connection);
     tokio::select! {
         ended = write(&link, &bell, &connection) => ended,
-        ended = read(context, (turn, lane), &link, reader) => ended,
+        ended = read(context, (held, lane), &link, reader) => ended,
     }
 }
 
@@ -55,11 +58,11 @@ async fn write(link: &TwinLink, bell: &Bell, connection: &Connection) -> io::Res
 
 async fn read(
     context: &Context,
-    (turn, lane): (&Turn, TwinLane),
+    (held, lane): (OwnedMutexGuard<()>, TwinLane),
     link: &Arc<TwinLink>,
     mut reader: Reader,
 ) -> io::Result<Infallible> {
-    let (held, mut workers) = (Arc::new(turn.worker().await), Vec::new());
+    let (held, mut workers) = (Arc::new(held), Vec::new());
     let spawn = |work: Work| {
         let (link, held, shared) = (link.clone(), held.clone(), context.clone());
         context.service.waits.spawn(move || {

@@ -15,6 +15,7 @@ mod overload;
 mod removals;
 mod rounds;
 mod slips;
+mod wholeness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

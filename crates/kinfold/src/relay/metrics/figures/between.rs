@@ -54,6 +54,11 @@ impl Figures {
             cell.damaged_mailboxes,
             "Lost mailboxes that twins must refill",
         );
+        self.gauge(
+            "cell_whole",
+            cell.is_whole(),
+            "Whether either twin may go now, as far as it knows",
+        );
         self.gauge("mailboxes_waiting", cell.waiting_mailboxes, "Mailboxes that wait for a twin");
         self.counter("rounds", it.rounds, "Rounds, once for each of their mailboxes");
         self.counter("rounds_doubted", it.doubted_rounds, "Those that only an unsure pair ended");
@@ -98,7 +103,7 @@ impl Figures {
         }
         self.0.register("legs", "Times that a phone has been forwarded to a cell", legs);
         self.counter("legs_failed", it.failed_links, "Phones sent elsewhere because a leg failed");
-        let help = "Cells to which this relay cannot forward";
+        let help = "Cells with partitions to which this relay cannot forward";
         self.gauge("cells_unserved", forwarder.unserved_cells(now).len(), help);
     }
 }

@@ -1,0 +1,46 @@
+//! Whether a twin ends rounds in time. One that speaks may still be too slow to confirm anything.
+
+use crate::relay::CELL_WAIT_MS;
+
+/// A twin counts as slow for this long after a round was late, so it does throughout if each is.
+const SLOW_MS: u64 = 3 * CELL_WAIT_MS;
+
+/// It times one round at a time. The twin need not answer each, so a late one counts only for a while.
+#[derive(Default)]
+pub(super) struct Pace {
+    /// That round, and when it is late.
+    timed: Option<(u64, u64)>,
+    slow_until_ms: u64,
+}
+
+impl Pace {
+    pub fn note_offer(&mut self, round: u64, now_ms: u64) {
+        if self.timed.is_none_or(|(_, late_ms)| late_ms <= now_ms) {
+            self.stop_timing(now_ms);
+            self.timed = Some((round, now_ms + CELL_WAIT_MS));
+        }
+    }
+
+    /// The twin has synced a mailbox of this round.
+    pub fn note_synced(&mut self, round: u64, now_ms: u64) {
+        if self.timed.is_some_and(|(timed, _)| timed <= round) {
+            self.stop_timing(now_ms);
+        }
+    }
+
+    /// Call it when the link ends, since no reply can follow.
+    pub fn forget_round(&mut self) {
+        self.timed = None;
+    }
+
+    pub fn is_slow(&self, now_ms: u64) -> bool {
+        let is_late = |(_, late_ms)| (late_ms..late_ms + SLOW_MS).contains(&now_ms);
+        now_ms < self.slow_until_ms || self.timed.is_some_and(is_late)
+    }
+
+    fn stop_timing(&mut self, now_ms: u64) {
+        if self.timed.take().is_some_and(|(_, late_ms)| late_ms <= now_ms) {
+            self.slow_until_ms = now_ms + SLOW_MS;
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# Two hung disks never fired KinfoldCellLost
+
+**Found by** the tester of connectors (a model), on the real programs.
+
+**How it showed.** Every wake failed, but the third relay counted as serving for 2 to 4 s in every 11, so the alert never lasted.
+
+**Cause.** A silent twin's link ends after 10 s. The hung relay greeted on the next one, which ended its silence.
+
+**Fix.** A relay does not greet while its sync has run for 2 s, or the last link's work is stuck. `/health` fails if neither twin replies, whatever its sockets say.
+`kinfold_cells_unserved` also left out nothing, so a new cell that did not run yet paged. It now counts only cells with partitions.
+
+**Rejected.** Counting the twin as out until it has ended a round. A relay with both twins out has no phones, and so no rounds.
+
+**Tests.** `a_relay_whose_disk_hangs_greets_no_twin`, and the case of this name.
