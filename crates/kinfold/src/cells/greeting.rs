@@ -37,14 +37,26 @@ pub enum Purpose {
 pub struct Greeting {
     pub purpose: Purpose,
     pub layout_number: u64,
-    layout: Hash,
+    pub layout: Hash,
     /// It follows the rest, where a relay of the first revision neither writes nor reads anything.
     #[serde(deserialize_with = "revision_if_any")]
     pub revision: Revision,
+    /// Random, for each start of a relay.
+    #[serde(deserialize_with = "default_if_none")]
+    pub run: u64,
+    /// In an answer: the sender works with another run of the relay that has dialled.
+    #[serde(deserialize_with = "default_if_none")]
+    pub has_other_run: bool,
 }
 
 fn revision_if_any<'de, D: Deserializer<'de>>(rest: D) -> Result<Revision, D::Error> {
     Ok(Revision::deserialize(rest).unwrap_or(Revision::FIRST))
+}
+
+fn default_if_none<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl Greeting {
@@ -54,6 +66,8 @@ impl Greeting {
             layout_number: layout.number(),
             layout: layout.digest(),
             revision: Revision::OWN,
+            run: 0,
+            has_other_run: false,
         }
     }
 

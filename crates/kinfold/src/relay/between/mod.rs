@@ -5,6 +5,7 @@
 
 mod bans;
 mod clerk;
+mod doubles;
 mod lanes;
 mod layouts;
 mod trunk;
@@ -24,6 +25,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use self::doubles::Doubles;
 use self::lanes::{Lane, Lanes, Turn};
 use super::metrics::check_health;
 use super::supervisor::{Opening, Service};
@@ -47,6 +49,9 @@ pub struct Between {
     /// Held while it is synced and takes effect.
     kept: Mutex<Kept>,
     files: KeptFiles,
+    /// Its own, as it greets other relays.
+    run: u64,
+    doubles: Doubles,
     credentials: Credentials,
     settings: Settings,
     listener: Listener,
@@ -88,6 +93,8 @@ impl Between {
             met: watch::Sender::new(kept.layout.clone()),
             kept: Mutex::new(kept),
             files,
+            run: u64::from_le_bytes(crate::files::entropy()?.as_chunks().0[0]),
+            doubles: Doubles::default(),
             post,
         })))
     }
@@ -154,6 +161,10 @@ impl Between {
         }
     }
 
+    fn greeting(&self, purpose: Purpose, layout: &Layout) -> Greeting {
+        Greeting { run: self.run, ..Greeting::new(purpose, layout) }
+    }
+
     fn view(&self) -> Arc<View> {
         self.view.read().clone()
     }
@@ -189,9 +200,14 @@ impl Context {
                 let mut reader = self.host.dial_relay(&lane.relay).await?;
                 let connection = reader.connection.clone();
                 let talk = async {
-                    let theirs =
-                        Greeting::new(lane.purpose, &view.layout).exchange(&mut reader).await?;
+                    let own = self.between.greeting(lane.purpose, &view.layout);
+                    let (theirs, doubles) =
+                        (own.exchange(&mut reader).await?, &self.between.doubles);
                     self.agree((&view.layout, theirs), &mut reader).await?;
+                    if theirs.has_other_run {
+                        return Err(doubles.note_refusal());
+                    }
+                    let _presence = doubles.admit((lane.relay.key, theirs.run), &connection)?;
                     self.pump((&mut turn, &view.layout, theirs.revision), reader).await
                 };
                 connection.run(talk).await
@@ -221,7 +237,12 @@ impl Context {
         let mut turn = None;
         let talk = async {
             let theirs = Greeting::receive(&mut reader).await?;
-            Greeting::new(theirs.purpose, layout).send(&connection).await?;
+            let lane = lanes.all().find(|it| (it.relay.key, it.purpose) == (peer, theirs.purpose));
+            let presence =
+                lane.map(|_| self.between.doubles.admit((peer, theirs.run), &connection));
+            let has_other_run = matches!(presence, Some(Err(_)));
+            let own = Greeting { has_other_run, ..self.between.greeting(theirs.purpose, layout) };
+            own.send(&connection).await?;
             let refusal = || io::Error::other("that key may not come for that");
             match theirs.purpose {
                 Purpose::Status if is_operator => return self.tell_status(theirs, reader).await,
@@ -233,9 +254,13 @@ impl Context {
                 _ if is_operator => return Err(refusal()),
                 _ => {}
             }
-            let lane = lanes.all().find(|it| (it.relay.key, it.purpose) == (peer, theirs.purpose));
             turn = lane.map(Lane::begin);
             self.agree((layout, theirs), &mut reader).await?;
+            if has_other_run {
+                // A hang-up might overtake the greeting.
+                reader.next_frame().await.ok();
+            }
+            let _presence = presence.transpose()?;
             self.pump((turn.as_mut().ok_or_else(refusal)?, layout, theirs.revision), reader).await
         };
         let Err(error) = connection.run(talk).await;
@@ -255,6 +280,7 @@ impl Context {
             Purpose::Twin(lane) => tokio::select! {
                 biased;
                 outdated = self.between.until_outdated(layout) => Err(outdated),
+                doubled = self.between.doubles.until_refused() => Err(doubled),
                 ended = twin::pump(self, (turn, lane, revision), reader) => ended,
             },
             Purpose::Trunk => trunk::pump(self, (turn, layout, revision), reader).await,

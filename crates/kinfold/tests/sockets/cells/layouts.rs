@@ -9,7 +9,7 @@ use kinfold::layout::{Goal, Layout, Partition, Staffing};
 use kinfold::{Relay, RelayOptions};
 
 use super::owners_in_two_cells;
-use super::service::Service;
+use super::service::{Service, own_address};
 use crate::cluster::{eventually, save, soon};
 
 async fn mailboxes(service: &Service, expected: &[u64]) {
@@ -164,4 +164,22 @@ async fn relays_that_cannot_save_a_later_layout_end_no_round_until_they_can() {
         (status.layout_number == 1001 && status.twins[0].fault.is_none()).then_some(())
     };
     eventually("both to take the layout", is_linked).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn twins_keep_to_one_of_two_machines_with_the_same_key() {
+    let service = Service::start(1, 3).await;
+    let ended = async || Vec::from_iter(service.twins(0).await.iter().map(|it| it.links_ended));
+    let (before, mut options) = (ended().await, RelayOptions::load(&service.settings(0)).unwrap());
+    (options.data, options.listen) = (service.folder().join("double"), own_address());
+    options.metrics = Some(own_address());
+    options.cells.as_mut().unwrap().listen = Some(own_address());
+    let double = Relay::start(options).await.unwrap();
+    let is_turned_away = async || {
+        let health = crate::relays::get(double.metrics_address().unwrap(), "/health").await;
+        (health.matches("another machine runs with").count() == 2).then_some(())
+    };
+    eventually("both twins to turn it away", is_turned_away).await;
+    service.whole().await;
+    assert_eq!(ended().await, before);
 }
