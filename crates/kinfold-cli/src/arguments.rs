@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -16,7 +17,7 @@ use crate::commands::{
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::Output;
+use crate::output::{Output, Report};
 
 const EXIT_CODES: &str = "Try `kinfold demo` first.
 
@@ -33,7 +34,7 @@ pub struct Arguments {
     pub command: Command,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Globals {
     /// The phone's folder [default: ~/.kinfold]
     #[arg(long, global = true, env = "KINFOLD_HOME", value_name = "DIR")]
@@ -75,6 +76,22 @@ impl Arguments {
 }
 
 impl Globals {
+    /// Gives up on a command once `--timeout` has passed. The process then ends, so it must be one that may be killed.
+    fn in_time(
+        &self,
+        run: impl FnOnce(&Self) -> Result<Report> + Send + 'static,
+    ) -> Result<Report> {
+        let Some(timeout) = self.timeout else { return run(self) };
+        let (globals, (done, result)) = (self.clone(), mpsc::channel());
+        std::thread::Builder::new().spawn(move || done.send(run(&globals)).is_ok())?;
+        result.recv_timeout(timeout).map_err(|error| match error {
+            mpsc::RecvTimeoutError::Timeout => {
+                Kind::Busy.because("timed out, perhaps with part of it done. Run it again")
+            }
+            mpsc::RecvTimeoutError::Disconnected => Kind::Failed.because("the command panicked"),
+        })?
+    }
+
     /// The phone's folder.
     pub fn home(&self) -> Result<PathBuf> {
         let default = || std::env::home_dir().map(|home| home.join(".kinfold"));
@@ -318,9 +335,9 @@ impl Command {
             Self::Review => care::review(globals),
             Self::Pass(command) => command.run(globals),
             Self::PushToken(command) => command.run(globals),
-            Self::Ban(command) => command.run(globals),
+            Self::Ban(command) => globals.in_time(|globals| command.run(globals)),
             Self::RelayList(command) => command.run(),
-            Self::Service(command) => command.run(globals),
+            Self::Service(command) => globals.in_time(|globals| command.run(globals)),
         };
         match globals.output.show(report?) {
             Err(failure) if saves && failure.kind == Kind::Failed => {

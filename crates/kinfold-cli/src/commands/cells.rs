@@ -113,12 +113,12 @@ pub async fn restore(mut operator: Operator, file: &Path, globals: &Globals) -> 
         .hint("Phones trust a mailbox again once a quorum of its guardians has woken."))
 }
 
-/// Shows at most one line a second.
+/// Shows at most one line a second, and none twice in a row.
 pub fn progress(globals: &Globals) -> impl FnMut(&str) + Send {
-    let mut last = None::<Instant>;
+    let mut last = None::<(Instant, String)>;
     move |what| {
-        if last.is_none_or(|at| at.elapsed().as_secs() > 0) {
-            last = Some(Instant::now());
+        if last.as_ref().is_none_or(|(at, said)| at.elapsed().as_secs() > 0 && said != what) {
+            last = Some((Instant::now(), what.into()));
             globals.output.hint(what);
         }
     }

@@ -394,6 +394,9 @@ fn next_stage(
         None => Some(format!("{} does not answer", post.name)),
     };
     let behind = Vec::from_iter(layout.relays_of(moving.to).filter_map(lag));
+    let is_linked = layout
+        .relays_of(moving.to)
+        .all(|post| figures(replies, post).is_some_and(|it| it.arrival != Some(Arrival::Unlinked)));
     let wait = |what: String| Err(Step::Wait(format!("Moving {moving}: {what}.")));
     let is_sharing =
         |post: &&Post| figures(replies, post).is_some_and(|it| it.unshared_admissions > 0);
@@ -406,8 +409,10 @@ fn next_stage(
         _ if first_full(layout, moving, replies).is_some() => wait(behind.join(", ")),
         (Stage::HandedOver, _, true) => Ok(None),
         (Stage::Copying, true, true) => Ok(Some(Stage::Leaving)),
-        (Stage::Leaving, true, is_copied) if is_copied || is_late => Ok(Some(Stage::HandedOver)),
-        (Stage::Leaving, false, _) if is_late => Ok(Some(Stage::Copying)),
+        (Stage::Leaving, true, is_copied) if is_copied || (is_late && is_linked) => {
+            Ok(Some(Stage::HandedOver))
+        }
+        (Stage::Leaving, ..) if is_late => Ok(Some(Stage::Copying)),
         (Stage::HandedOver, ..) | (_, true, _) => wait(behind.join(", ")),
         (_, false, _) => wait(format!("waiting for {} to answer and catch up", unsure.join(", "))),
     }

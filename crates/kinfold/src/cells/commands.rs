@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 impl Operator {
     /// Changes the layout until `goal` is reached, and returns the last. It tells `progress` what it waits for,
-    /// whenever that changes. If it is dropped or killed, the relays go on serving, and the next run finishes it.
+    /// at each pause. If it is dropped or killed, the relays go on serving, and the next run finishes it.
     pub async fn carry_out(&self, goal: Goal, progress: impl FnMut(&str)) -> Result<Layout> {
         let keep = |command: &Command| match command.settled() {
             settled if settled == self.layout() => Ok(()),
@@ -48,7 +48,7 @@ impl Operator {
         let (secret, run) = (self.layout_key()?, u32::from_le_bytes(entropy()?.as_chunks().0[0]));
         let asker = Asker::new(&secret);
         let mut command = Command::new(goal, self.layout().clone(), secret, run)?;
-        let (start, mut said) = (Instant::now(), String::new());
+        let start = Instant::now();
         loop {
             let request = command.request();
             let frame = serde_json::to_vec(&request).map_err(|it| Error::Io(it.to_string()))?;
@@ -64,8 +64,7 @@ impl Operator {
                 Step::Next => {}
                 Step::Done => return Ok(command.settled().clone()),
                 Step::Wait(what) => {
-                    (what != said).then(|| progress(&what));
-                    said = what;
+                    progress(&what);
                     tokio::time::sleep(PAUSE).await;
                 }
             }

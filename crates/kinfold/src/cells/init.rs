@@ -48,8 +48,14 @@ impl Description {
             .and_then(|it| it.lock().map(|()| it))
             .map_err(cannot(format!("open {}", folder.display())))?;
         let (secret, last) = self.open_service(folder)?;
+        let last = last.map(|it| self.unless_outdated(folder, it)).transpose()?;
         let keys = self.relays.iter().map(|relay| own_key(folder, relay, last.as_ref()));
-        let plan = self.plan(keys.collect::<Result<Vec<_>>>()?);
+        let mut plan = self.plan(keys.collect::<Result<Vec<_>>>()?);
+        // A layout knows each site by its place, and the description only by its name.
+        let sites = last.iter().flat_map(|it| &it.plan().sites);
+        if BTreeSet::from_iter(sites.clone()) == BTreeSet::from_iter(&plan.sites) {
+            plan.sites = sites.cloned().collect();
+        }
         let unfinished = folder.join(UNFINISHED);
         let layout = match last.clone() {
             None => {
@@ -94,6 +100,24 @@ impl Description {
             files::replace(&folder.join(SETTINGS), &settings)?;
         }
         Ok(layout)
+    }
+
+    /// The relays' own layout, if that has a relay for which `last` would have this make a second key.
+    fn unless_outdated(&self, folder: &Path, last: Layout) -> Result<Layout> {
+        let has = |layout: &Layout, name| layout.relays().iter().any(|it| it.name == name);
+        let names = self.relays.iter().map(|it| it.name.as_str());
+        let keyless = Vec::from_iter(
+            names.filter(|name| !has(&last, *name) && !folder.join(name).join(OWN_KEY).exists()),
+        );
+        if keyless.is_empty() {
+            return Ok(last);
+        }
+        let secret = open_key_file(&folder.join(SERVICE_KEY))?;
+        let mut operator =
+            Operator { secret, layout: last.clone(), layout_file: folder.join(LAYOUT) };
+        operator.follow(&block_on(|| async { Ok(operator.status().await) })?);
+        let is_outdated = keyless.into_iter().any(|name| has(&operator.layout, name));
+        Ok(if is_outdated { operator.layout } else { last })
     }
 
     /// Finds every mistake that needs no file, and returns each relay's settings.

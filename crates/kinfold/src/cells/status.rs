@@ -127,7 +127,7 @@ impl Operator {
         latest.map(|latest| self.layout = latest.clone()).is_some()
     }
 
-    /// Asks all relays at once, and returns within 3 s.
+    /// Asks all relays at once, and returns within 3 s of finding their addresses.
     pub async fn status(&self) -> Vec<RelayReport> {
         let asker = Asker::new(&self.secret);
         let report = async |post: &Post| {
@@ -184,6 +184,7 @@ impl Asker {
         layout: &Layout,
         (purpose, frame): (Purpose, Option<Vec<u8>>),
     ) -> io::Result<T> {
+        Host::look_up_relay(post).await?;
         let ask = async {
             let mut reader = self.0.dial_relay(post).await?;
             let connection = reader.connection.clone();

@@ -163,6 +163,20 @@ impl Host {
         Ok(reader)
     }
 
+    /// Waits for the resolver, unless a dial of that relay can begin without it. An error is fit for an operator.
+    #[cfg(feature = "relay")]
+    pub async fn look_up_relay(Post { address, .. }: &Post) -> io::Result<()> {
+        use super::{bounds::LOOKUP, names};
+        if address.parse::<std::net::SocketAddr>().is_ok()
+            || !names::last_answer(address).is_empty()
+        {
+            return Ok(());
+        }
+        let answer = tokio::time::timeout(LOOKUP, names::look_up(address.clone())).await;
+        let answer = answer.unwrap_or_else(|_| Err(io::Error::other("no name server answers")));
+        answer.map(drop).map_err(|why| io::Error::other(format!("cannot look up {address}: {why}")))
+    }
+
     /// Dials a relay of a service on its port for other relays. An error is fit for an operator.
     pub async fn dial_relay(self: &Arc<Self>, relay: &Post) -> io::Result<Reader> {
         let contact = Contact { key: relay.key, address: Some(relay.address.clone()) };

@@ -80,7 +80,9 @@ struct Coming {
 impl fmt::Display for Arrival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Unlinked => write!(f, "does not reach the former cell"),
+            Self::Unlinked => {
+                write!(f, "does not reach the former cell, in its own site and another")
+            }
             Self::Copying { partitions_left, mailboxes_pulled } => {
                 write!(
                     f,
@@ -209,9 +211,8 @@ impl Moves {
         Some(match coming.moving.stage {
             _ if coming.is_full => Arrival::Full,
             Stage::HandedOver if !self.is_awaited() && saved == self.arrived => Arrival::Arrived,
-            Stage::HandedOver if self.others.keys().filter(|it| is_linked(it)).count() < 2 => {
-                Arrival::Unlinked
-            }
+            // The copy needs one former relay, but the handover must not begin unless it can end.
+            _ if self.others.keys().filter(|it| is_linked(it)).count() < 2 => Arrival::Unlinked,
             Stage::Copying | Stage::Leaving if !is_linked(&coming.site) => Arrival::Unlinked,
             Stage::Copying | Stage::Leaving if coming.good_tours >= TOURS_MAX => Arrival::Copied,
             _ => Arrival::Copying { partitions_left, mailboxes_pulled },

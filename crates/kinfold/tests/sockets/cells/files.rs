@@ -209,3 +209,11 @@ async fn a_relay_that_other_machines_can_bring_phones_is_open_only_if_its_settin
     let error = kinfold::Relay::start(unsaid).await.err().unwrap().to_string();
     assert!(error.contains("strangers"), "{error}");
 }
+
+#[test]
+fn the_order_of_the_sites_does_not_count() {
+    let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
+    let layout = description.init(folder.path()).unwrap();
+    description.sites.reverse();
+    assert_eq!(description.init(folder.path()).unwrap(), layout);
+}

@@ -183,3 +183,15 @@ async fn twins_keep_to_one_of_two_machines_with_the_same_key() {
     service.whole().await;
     assert_eq!(ended().await, before);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_makes_no_key_for_a_relay_that_only_its_own_layout_lacks() {
+    let (mut service, other) = (Service::start(1, 3).await, tempfile::tempdir().unwrap());
+    for name in ["service.key", "layout.key", "layout.toml"] {
+        fs::copy(service.folder().join(name), other.path().join(name)).unwrap();
+    }
+    service.describe(3, "front", None).await;
+    let layout = service.description.init(&service.folder()).unwrap();
+    assert_eq!(service.description.init(other.path()).unwrap(), layout);
+    assert!(!other.path().join("front/own.key").exists());
+}
