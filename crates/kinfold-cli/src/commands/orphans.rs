@@ -93,7 +93,7 @@ impl Orphans {
     /// Keeps or discards the orphans, a page in each sync of the disk.
     fn decide(&self, phone: &mut Client, globals: &Globals) -> Result<Report> {
         let (mut keys, mut saves, mut left) = (0usize, Saves::default(), BTreeSet::new());
-        let mut decide = |phone: &mut Client, page: &[Orphan], choice| {
+        let mut decide = |phone: &mut Client, page: &[Orphan], choice, left: &mut BTreeSet<_>| {
             let mut names = Vec::from_iter(page.iter().map(|orphan| orphan.key.clone()));
             names.dedup();
             for (Key { name, .. }, save) in
@@ -109,20 +109,31 @@ impl Orphans {
                     }),
                 }
             }
-            Ok(())
+            Ok(keys)
         };
         // A delete may be of the old name of a value, so all values come first.
         let choices =
             if self.keep { &[Choice::KeepValue, Choice::Keep][..] } else { &[Choice::Discard] };
-        for &choice in choices {
-            self.for_each_page(phone, |phone, page| decide(phone, page, choice))?;
+        let (mut done, mut goes_on) = (0, true);
+        while goes_on {
+            let before = done;
+            left.clear();
+            for &choice in choices {
+                self.for_each_page(phone, |phone, page| {
+                    decide(phone, page, choice, &mut left).map(|keys| done = keys)
+                })?;
+            }
+            // A batch may have waited for an orphan on a later page.
+            goes_on = self.keep && done > before && !left.is_empty();
         }
         let state = saves.state(phone, self.wait, globals.output)?;
         if !left.is_empty() {
             let more = if left.len() > NAMED_KEYS_MAX { " and others" } else { "" };
             return Err(Kind::Conflict.because(format!(
-                "all is done but for {}{more}: a key that has several values, has orphans in no known \
-                 order or has just changed needs a `put` or a `delete`, and then --discard if any orphan is left",
+                "all is done but for {}{more}: first keep or discard any later orphan that has replaced a \
+                 part of its batch. A key that has several values, has orphans in no known order, has just \
+                 changed or has lost a put of its batch needs a `put` or a `delete`, and then --discard if \
+                 any orphan is left",
                 Vec::from_iter(left.into_iter().take(NAMED_KEYS_MAX)).join(", ")
             )));
         }

@@ -1,6 +1,7 @@
 //! Every call that a command can make. One line gives a call's client method, its message and
 //! what the host does for it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kinfold::limits::CHUNK_BYTES;
@@ -322,22 +323,31 @@ impl Session {
         keys: Vec<Key>,
         choice: Choice,
     ) -> Result<Vec<Result<Option<Head>>>> {
+        let chosen = BTreeSet::from_iter(keys.clone());
         let end = move |node: &mut Node, key: &Key| {
             let latest = match choice {
                 Choice::KeepValue => node.last_orphan(key)?.filter(|it| it.bytes.is_some()),
                 Choice::Keep => node.last_orphan(key)?,
                 Choice::Discard => node.orphans_of(key)?.into_iter().next(),
             };
-            let keep = choice != Choice::Discard;
-            let save = |it| if keep { node.keep_orphan(&it) } else { node.discard_orphan(&it) };
-            latest.map(save).transpose()
+            match latest {
+                Some(it) if choice == Choice::Discard => {
+                    Ok(BTreeMap::from([(key.clone(), node.discard_orphan(&it)?)]))
+                }
+                Some(it) => node.keep_orphan_among(&it, &chosen),
+                None => Ok(BTreeMap::new()),
+            }
         };
         let end_all = move |node: &mut Node| {
-            let saves = keys.iter().map(|key| match end(node, key) {
-                Err(error @ Error::Disk(_)) => Err(error),
-                save => Ok(save.map_err(Into::into)),
-            });
-            saves.collect()
+            let mut saves = BTreeMap::new();
+            for key in &keys {
+                match end(node, key) {
+                    Ok(its) => saves.extend(its.into_iter().map(|(key, it)| (key, Ok(it)))),
+                    Err(error @ Error::Disk(_)) => return Err(error),
+                    Err(error) => _ = saves.insert(key.clone(), Err(error.into())),
+                }
+            }
+            Ok(keys.iter().map(|key| saves.remove(key).transpose()).collect())
         };
         Ok(self.phone.call_to_save(end_all).await?)
     }

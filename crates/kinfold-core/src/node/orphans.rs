@@ -1,5 +1,7 @@
 //! The calls that list, keep and discard the saves which no guardian will acknowledge (R5, R14).
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::Node;
 use super::owner::values::body::Value;
 use super::owner::values::index::distinct_puts;
@@ -24,10 +26,7 @@ impl Node {
 
     /// The orphans of one key, the latest first. Keeping or discarding any of them ends them all.
     pub fn orphans_of(&mut self, key: &Key) -> Result<Vec<Orphan>> {
-        self.reading(|node, journal| {
-            let (_, shown) = node.owner().split_orphans(journal, key)?;
-            Ok([shown, node.owner().doubted_of(journal, key)?].concat())
-        })
+        self.reading(|node, journal| node.owner().orphans_of(journal, key))
     }
 
     /// The orphan of `key` that came after all its others. If only their clocks would say which that
@@ -43,17 +42,30 @@ impl Node {
         Ok(all.into_iter().next())
     }
 
-    /// Makes the put or delete of `orphan` again, as a save of this device. A delete settles after the values
-    /// that were kept before it, so keep the puts first: one may be the new name of what it deletes.
+    /// Makes the put or delete of `orphan` again, as a save of this device, and with it the rest of its batch. It is a
+    /// conflict if a later orphan has replaced a part of that: keep or discard that one first.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
+        self.reading(|node, journal| match node.beside_orphan(journal, orphan) {
+            Err(Error::Conflict) => {
+                node.owner().kept_along(journal, orphan)?.ok_or(Error::Conflict)
+            }
+            found => {
+                found?;
+                let mut saves = node.owner().keep(journal, orphan, |_| false)?;
+                saves.remove(&orphan.key).ok_or(Error::Conflict)
+            }
+        })
+    }
+
+    /// The same, but it also keeps those later orphans if their keys are `chosen`. Returns all the new saves.
+    pub fn keep_orphan_among(
+        &mut self,
+        orphan: &Orphan,
+        chosen: &BTreeSet<Key>,
+    ) -> Result<BTreeMap<Key, Head>> {
         self.reading(|node, journal| {
             node.beside_orphan(journal, orphan)?;
-            let mut owner = node.owner();
-            let kept = match orphan.bytes.is_none() && owner.has_pending_bulk(journal) {
-                true => owner.delete_behind(journal, &orphan.key, Lane::Bulk)?,
-                false => owner.repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)?,
-            };
-            node.owner().end_doubts(journal, &orphan.key, Some(kept)).map(|_| kept)
+            node.owner().keep(journal, orphan, |key| chosen.contains(key))
         })
     }
 

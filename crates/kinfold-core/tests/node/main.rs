@@ -12,6 +12,7 @@ mod bounds;
 mod bundles;
 mod cancels;
 mod cards;
+mod carrying;
 mod cells;
 mod changes;
 mod consent;

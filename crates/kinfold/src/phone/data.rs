@@ -109,7 +109,8 @@ impl Phone {
         self.call_to_save(move |node| node.delete_if(&key, &replaces)).await
     }
 
-    /// Makes an orphan's put or delete again, as a save of this device.
+    /// Makes an orphan's put or delete again, as a save of this device, with the rest of its batch. It fails with
+    /// [`Error::Conflict`] while a later orphan that has replaced a part of that is neither kept nor discarded.
     pub async fn keep_orphan(&self, orphan: &Orphan) -> Result<Head> {
         let orphan = orphan.clone();
         self.call_to_save(move |node| node.keep_orphan(&orphan)).await

@@ -118,6 +118,17 @@ impl Stretch {
             .filter(|left| *left > 0 && *self == Self::counting(self.log, *left))
     }
 
+    /// The one by which it says that the value which it replaces has moved to another key.
+    pub fn vacating(log: LogId) -> Self {
+        Self { first: 0, ..Self::of_batch(log) }
+    }
+
+    /// The one by which a copy says which `turn` its original had among several values of its key (R20).
+    pub fn of_turn(log: LogId, turn: u64) -> Self {
+        let which = Which::Imprinted { sitting: None, from_s: 0, span_s: 0 };
+        Self { log, first: turn, last: 0, which }
+    }
+
     /// Whether it is no range of writes, but a hash or a note of a batch.
     pub fn is_empty(&self) -> bool {
         self.last == 0

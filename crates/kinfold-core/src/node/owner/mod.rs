@@ -1,5 +1,6 @@
 //! What a phone does as a device of its own identity.
 
+mod carry;
 mod completeness;
 pub(in crate::node) mod keys;
 pub(super) mod operations;

@@ -20,6 +20,7 @@ mod placing;
 mod planning;
 mod replaced;
 mod tallies;
+pub(in crate::node::owner) mod ties;
 mod twins;
 mod upgrade;
 
@@ -174,7 +175,8 @@ impl Owner<'_> {
         pass: &mut Pass,
     ) -> Result<bool> {
         self.copying(former, successor, pass, |copying| match copying.step() {
-            // The owner will make room, maybe by deleting what has just been copied.
+            // The owner will make room, maybe by deleting what has just been copied. No compaction drops a copy
+            // before it is tallied, so if this fails too, that only waits for the next survey's tally.
             Err(full @ Error::Full { .. }) => if_readable(copying.write_tallies()).and(Err(full)),
             step => step,
         })
@@ -219,22 +221,21 @@ impl Copying<'_, '_> {
     fn step(&mut self) -> Result<bool> {
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
-            if let Some((key, shown)) = self.pass.batches.waiting.pop() {
-                self.copy_batch(key, shown)?;
+            if self.step_batches()? {
                 continue;
             }
             match self.next_key()? {
                 Some((Stage::Wards, key, shown)) => self.copy_note(&key, &shown[0])?,
                 Some((stage, key, shown)) => {
-                    let plan = self.plan(&key, shown.clone())?;
+                    let plan = self.plan(&key, shown)?;
                     self.pass.has_passed_over |= plan.passes_over;
-                    let brings_batch = self.brings_batch(&key, &plan);
+                    let brings_batch = plan.brings_batch();
                     if is_aside(&key) {
                         self.copy_doubt(&key, &plan)?;
                     } else if stage == Stage::Deletes && (brings_batch || !plan.values.is_empty()) {
                         self.pass.undeleted.push(Entry { key, versions: Vec::new(), more: false });
                     } else if brings_batch {
-                        self.copy_batch(key, shown)?;
+                        self.begin_batches(key)?;
                     } else {
                         self.copy_key(&key, plan)?;
                     }
@@ -315,17 +316,25 @@ impl Copying<'_, '_> {
         self.pass
             .orphans
             .extend(plan.orphans.into_iter().map(|it| (key.clone(), it, plan.knows_all)));
-        self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0));
+        self.pass.replaced.extend(&plan.verdict.replaced);
         self.pass.replaced.extend(plan.verdict.deletes.iter().chain(&plan.outdated));
         // Nothing ends before the values that take its place are safe.
         if plan.values.is_empty() && !plan.is_safe {
             return Ok(());
         }
-        if plan.awaits_doubts || plan.has_moved {
+        if plan.awaits_doubts || !plan.vacating.is_empty() {
             (plan.outdated, plan.unheard) = Default::default();
         }
         self.pass.count += plan.values.len().max((!plan.outdated.is_empty()).into()) as u64;
         self.write_copies(key, &plan.held, &plan.values, &[plan.outdated, plan.unheard].concat())
+    }
+
+    /// Visits each write of `key` in the former journal.
+    fn visit_former(&mut self, key: &Key, visit: impl FnMut(&Write)) -> Result<()> {
+        self.read(|owner, former| {
+            let newest = owner.newest(former, key)?;
+            owner.visit_history(former, key, newest, visit)
+        })
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {

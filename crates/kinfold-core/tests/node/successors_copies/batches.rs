@@ -119,6 +119,38 @@ fn a_save_under_the_old_name_leaves_the_film_to_a_rename_beside_another_value() 
     assert_save_leaves_film(world);
 }
 
+#[test]
+fn an_edit_leaves_the_film_to_a_copied_rename_whose_old_name_was_used_again() {
+    for (editor, is_taken) in itertools::iproduct!([OWNER, SECOND], [false, true]) {
+        let mut world = with_a_renamed_film(&["wedding"]);
+        world.put(SECOND, "film", b"none yet");
+        if is_taken {
+            world.put(OWNER, "wedding", b"her own");
+        }
+        join_with_metered_guardians(&mut world);
+        meet(&mut world, &[OWNER], &[SECOND]);
+        let edit = world.put(editor, "film", b"edit");
+        wake(&mut world, &[editor, OWNER]);
+        assert!(world.acked(editor, edit));
+        assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"], "the film has no name");
+        set_metered(&mut world, false);
+        wake(&mut world, &[SECOND, OWNER]);
+        assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+        assert_eq!(world.settled(OWNER, "film"), [b"edit"]);
+    }
+}
+
+#[test]
+fn a_rename_is_copied_whole_though_hundreds_have_used_its_old_name() {
+    let mut world = with_a_renamed_film(&["wedding"]);
+    for n in 0..300 {
+        world.put(SECOND, "film", b"draft");
+        let put = KeyEdit::Put(n.to_string().as_str().into(), b"draft".into());
+        apply(&mut world, &[KeyEdit::Delete("film".into()), put]);
+    }
+    assert_save_leaves_film(world);
+}
+
 fn assert_save_leaves_film(mut world: World) {
     join_with_metered_guardians(&mut world);
     meet(&mut world, &[OWNER], &[SECOND]);
@@ -180,13 +212,75 @@ fn assert_founder_copies_whole(mut world: World) {
 }
 
 #[test]
-#[should_panic(expected = "half of the batch is acknowledged")]
-fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_two_values() {
+fn a_batch_is_copied_whole_though_one_of_its_keys_has_two_values() {
     let mut world = World::new(0);
     world.only(&[]);
     world.put(OWNER, "album", b"concurrent");
     add_photo(&mut world);
     assert_founder_copies_whole(world);
+}
+
+#[test]
+fn concurrent_batches_are_each_copied_whole_and_keep_their_order() {
+    for (early, late) in [(OWNER, SECOND), (SECOND, OWNER)] {
+        let mut world = World::new(0);
+        world.only(&[]);
+        let put = |key: &str, value: &[u8]| KeyEdit::Put(key.into(), value.into());
+        let notes = [put("album", b"notes"), put("tag", b"notes"), put("note", b"text")];
+        let photo =
+            [put("photo", &bytes(2, 100_000)), put("tag", b"photo"), put("album", b"photo")];
+        (0..20).for_each(|_| _ = world.put(late, "busy", b""));
+        world.call(early, |node| node.apply(&photo, &[])).unwrap();
+        world.call(late, |node| node.apply(&notes, &[])).unwrap();
+        meet(&mut world, &ROSTER, &[]);
+        let shown = |world: &mut World| ["album", "tag"].map(|it| world.settled(OWNER, it));
+        let before = shown(&mut world);
+        found_with_metered_guardians(&mut world);
+        assert_eq!(shown(&mut world), [[b"notes"]; 2]);
+        assert_eq!(["note", "photo"].map(|it| world.settled(OWNER, it).len()), [1, 0]);
+        set_metered(&mut world, false);
+        wake(&mut world, &[OWNER]);
+        assert_eq!(shown(&mut world), before);
+    }
+}
+
+#[test]
+fn a_batch_follows_a_twin_of_another_devices_pending_copy() {
+    let (mut world, album) = (World::new(0), bytes(2, 100_000));
+    world.only(&[]);
+    put_all(&mut world, ["album".into(), "caption".into()], b"text");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    world.put(OWNER, "album", &album);
+    succeed(&mut world);
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    set_metered(&mut world, true);
+    join_with_metered_guardians(&mut world);
+    assert_eq!(world.get(SECOND, "caption", Scope::Latest).unwrap(), [b"text"]);
+    assert!(world.settled(OWNER, "caption").is_empty(), "it is there without its album");
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER, SECOND, OWNER]);
+    assert!(world.settled(OWNER, "album") == [album]);
+    assert_eq!(world.settled(OWNER, "caption"), [b"text"]);
+}
+
+#[test]
+#[should_panic(expected = "a part of the renames is acknowledged")]
+fn known_issue_renames_are_copied_whole_though_each_of_hundreds_takes_the_name_that_the_last_has_freed()
+ {
+    let mut world = with_a_renamed_film(&[]);
+    let name = |n: usize| if n == 0 { "film".into() } else { n.to_string() };
+    put_all(&mut world, (1..=200).map(name), b"text");
+    put_all(&mut world, (201..=300).map(name), b"text");
+    let mut value = bytes(1, FILM_BYTES);
+    for (from, to) in (0..=300).map(name).zip(["wedding".into()].into_iter().chain((0..).map(name)))
+    {
+        let put = KeyEdit::Put(to.as_str().into(), std::mem::replace(&mut value, b"text".into()));
+        apply(&mut world, &[KeyEdit::Delete(from.as_str().into()), put]);
+    }
+    join_with_metered_guardians(&mut world);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
+    assert_eq!(world.settled(OWNER, "film").len(), 1, "a part of the renames is acknowledged");
 }
 
 #[test]

@@ -306,10 +306,88 @@ fn a_film_behind_a_deleted_note_ends_once_that_notes_phone_has_joined() {
 }
 
 #[test]
-#[should_panic(expected = "no orphan tells of it")]
-fn known_issue_an_orphan_tells_that_a_deleted_note_had_replaced_a_film() {
+fn an_orphan_tells_that_a_deleted_note_had_replaced_a_film() {
     let mut world = with_a_film_behind_a_deleted_note();
-    assert!(!listed(&mut world).is_empty(), "the film is back, and no orphan tells of it");
+    assert_eq!(listed(&mut world), [("pin".into(), None)]);
+    decide(&mut world, Node::keep_orphan);
+    assert_eq!(shown(&mut world), ["", ""]);
+}
+
+#[test]
+fn a_film_ends_that_a_joiner_had_deleted_without_ever_holding_it() {
+    let mut world = with_values(&[]);
+    world.peers[THIRD].node.as_mut().unwrap().set_metered(true);
+    world.put(OWNER, "pin", &bytes(1, 200_000));
+    meet(&mut world, &ROSTER, &[]);
+    world.put(SECOND, "pin", b"note");
+    meet(&mut world, &GUARDIANS, &[SECOND, THIRD]);
+    delete(&mut world, THIRD, "pin");
+    meet(&mut world, &GUARDIANS, &[THIRD]);
+    found_alone(&mut world);
+    world.call(OWNER, |node| node.abandon_former(true)).unwrap();
+    world.peers[THIRD].node.as_mut().unwrap().set_metered(false);
+    add(&mut world, THIRD);
+    assert!(world.settled(OWNER, "pin").is_empty());
+}
+
+#[test]
+fn a_film_stays_replaced_though_its_first_copy_never_arrives() {
+    for note in [None, Some(b"note")] {
+        let mut world = with_values(&[]);
+        world.put(SECOND, "pin", &bytes(1, 200_000));
+        meet(&mut world, &GUARDIANS, &[SECOND, THIRD]);
+        succeed(&mut world);
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+        join(&mut world);
+        assert_eq!(copy(&mut world, SECOND), Ok(1));
+        let save = match note {
+            Some(note) => world.put(SECOND, "pin", note),
+            None => world.call(SECOND, |node| node.delete(&"pin".into())).unwrap(),
+        };
+        wake(&mut world, &[SECOND]);
+        assert!(world.acked(SECOND, save));
+        add(&mut world, THIRD);
+        wake(&mut world, &[OWNER]);
+        assert!(world.settled(OWNER, "pin") == Vec::from_iter(note));
+    }
+}
+
+/// The founder has succeeded, having heard that the second device has renamed the secret, and `more`.
+fn with_an_orphaned_rename(more: impl FnOnce(&mut World)) -> World {
+    let mut world = with_values(&[("secret", b"text")]);
+    let rename = [KeyEdit::Delete("secret".into()), KeyEdit::Put("pin".into(), b"text".into())];
+    world.call(SECOND, |node| node.apply(&rename, &[])).unwrap();
+    more(&mut world);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    found_alone(&mut world);
+    world
+}
+
+fn decide_on(world: &mut World, key: &str, how: fn(&mut Node, &Orphan) -> Result<Head>) -> bool {
+    let orphan = world.call(OWNER, |node| node.last_orphan(&key.into())).unwrap().unwrap();
+    let decided = world.call(OWNER, |node| how(node, &orphan));
+    wake(world, &[OWNER]);
+    decided.inspect_err(|error| assert_eq!(*error, Error::Conflict)).is_ok()
+}
+
+#[test]
+fn the_orphans_of_a_rename_are_kept_together() {
+    for (kept, note) in itertools::iproduct!(["secret", "pin"], ["", "new"]) {
+        let mut world = with_an_orphaned_rename(|world| {
+            (!note.is_empty()).then(|| world.put(SECOND, "secret", note.as_bytes()));
+        });
+        assert!(decide_on(&mut world, kept, Node::keep_orphan));
+        assert_eq!(shown(&mut world), ["text", note]);
+        assert_eq!(listed(&mut world), []);
+    }
+}
+
+#[test]
+fn the_orphaned_delete_of_a_rename_is_not_kept_without_its_put() {
+    let mut world = with_an_orphaned_rename(|_| {});
+    assert!(decide_on(&mut world, "pin", Node::discard_orphan));
+    assert!(!decide_on(&mut world, "secret", Node::keep_orphan));
+    assert_eq!(shown(&mut world), ["", "text"]);
 }
 
 #[test]

@@ -56,3 +56,15 @@ fn a_history_that_fills_several_lists_is_listed_whole() {
     wake(&mut world, &[SECOND]);
     assert!(world.settled(SECOND, "secret").is_empty());
 }
+
+#[test]
+fn a_pass_holds_little_more_than_a_name_of_each_replaced_save() {
+    const SAVES: u64 = 100_000;
+    let mut world = World::new(0);
+    world.only(&[]);
+    let puts =
+        |node: &mut Node| (0..1000).try_for_each(|_| node.put(&"busy".into(), b"").map(drop));
+    (0..SAVES / 1000).for_each(|_| world.call(OWNER, puts).unwrap());
+    let peak_bytes = allocation_counter::measure(|| succeed(&mut world)).bytes_max;
+    assert!(peak_bytes < 100 * SAVES, "{peak_bytes}");
+}

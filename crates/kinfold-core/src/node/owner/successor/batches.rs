@@ -1,217 +1,289 @@
 //! A pass brings a batch whole (R1, R20).
 //!
-//! The copies and ends of a batch's keys are a batch again: one run behind all their chunks, with the notes of
-//! any other. Batches that share keys are one run if they fit. If not, the latest goes first, and each
-//! descends from the copies of whatever has replaced a part of it.
+//! Its copies and ends cross in the [groups](crate::node::owner::carry::ties) of any carried writes. Each group is
+//! a batch again: one run behind all its chunks, which descends from the runs that it needs.
 //!
-//! A key that cannot be in such a run is *parted* from its batch. Only the pass's list then ends what a batch
-//! has deleted there, and that follows all the copies.
+//! A group that cannot be such a run is *parted*, as are those that need it. Its keys are then copied one by one. Only
+//! the pass's list ends what a batch has moved from there, and that follows all the copies.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::placing::WRITE_BYTES_MAX;
+use super::judging::Source;
+use super::origin::SaveId;
+use super::placing::{Entry, WRITE_BYTES_MAX};
 use super::planning::Plan;
 use super::{Copying, latest};
-use crate::journal::Place;
-use crate::limits::{BATCH_KEYS_MAX, CHUNK_BYTES, RUN_BYTES_FULL, VALUE_BYTES_MAX};
-use crate::node::owner::values::body::Mutation;
-use crate::node::owner::values::index::RESERVED;
-use crate::{Head, Key, Result, Version};
+use crate::limits::{
+    BATCH_KEYS_MAX, CHUNK_BYTES, COPIED_VALUES_MAX, RUN_BYTES_FULL, VALUE_BYTES_MAX,
+};
+use crate::node::owner::carry::ties::{self, Tie};
+use crate::node::owner::values::writes::Write;
+use crate::{Head, Key, Result};
 
-/// How far a pass has come with the batches that share keys.
+/// So many writes of a key cost little to plan again, to end or to follow.
+const FEW: usize = 8;
+
+/// What a pass may write for a key: the copy of the value at that place in its verdict, or past those, only its ends.
+type Word = (Key, usize);
+type Group = ties::Group<Tie<Word>>;
+
+/// How far a pass has come with the batches.
 #[derive(Default)]
 pub(super) struct Batches {
-    /// Keys with the values that they show. Each waits for those that come after it here.
-    pub waiting: Vec<(Key, Vec<Version>)>,
-    /// A key that is needed while it waits is in a circle, and all of that is one run.
-    has_waited: BTreeSet<Key>,
-    /// The keys whose batches are not all one run.
-    loose: BTreeSet<Key>,
-    /// Those of them that are copied or parted, with the facts that make each safe if a run may follow those.
-    ahead: BTreeMap<Key, Option<Vec<Head>>>,
+    turn: Option<Turn>,
+    outlines: BTreeMap<Key, Outline>,
+    /// What has crossed, with the facts that make it safe, or has been parted.
+    crossed: BTreeMap<Tie<Word>, Option<Vec<Head>>>,
 }
 
-/// Which of its batches a key ties to its run.
-#[derive(Clone, Copy, PartialEq)]
-enum Ties {
-    All,
-    Last,
+/// The key that a pass is at.
+struct Turn {
+    key: Key,
+    /// What it still waits for, the next one last.
+    groups: Vec<Group>,
+    /// The ties that are forgotten after that.
+    passing: BTreeSet<Tie<Word>>,
 }
 
-/// The keys of one run.
-#[derive(Default)]
-struct Group {
-    plans: BTreeMap<Key, Plan>,
-    /// Those that are still to plan.
-    next: BTreeSet<Key>,
-    /// The other keys of its batches that must go ahead, each with the length of its history.
-    needed: BTreeMap<Key, usize>,
-    /// The facts of those that have.
-    behind: Vec<Head>,
-    is_parted: bool,
-}
-
-impl Group {
-    fn into_keys(self) -> impl Iterator<Item = Key> {
-        self.plans.into_keys().chain(self.next)
-    }
+/// A key as it was before any of its words crossed. An app's index is in every batch, and is planned only once.
+struct Outline {
+    values: Vec<Source>,
+    /// What each of its words needs.
+    needs: Vec<Vec<Tie<Word>>>,
+    /// Its words that the successor lacks.
+    lacked: Vec<usize>,
+    /// Each word has them all, since it may settle without the others.
+    ends: Vec<SaveId>,
+    vacating: Vec<Write>,
+    /// Whether it has several values, a twin, or more than a few replaced writes.
+    is_busy: bool,
 }
 
 impl Copying<'_, '_> {
-    /// Whether `plan` brings a part of a batch.
-    pub(super) fn brings_batch(&self, key: &Key, plan: &Plan) -> bool {
-        !plan.batches.is_empty() && plan.has_writes() && !self.pass.batches.ahead.contains_key(key)
-    }
-
-    /// Copies `key` with all that its batches tie to it, or has it wait for the keys that must go ahead.
-    pub(super) fn copy_batch(&mut self, key: Key, shown: Vec<Version>) -> Result<()> {
-        let is_ahead = !self.pass.batches.waiting.is_empty();
-        if is_ahead && self.pass.batches.ahead.contains_key(&key) {
-            return Ok(());
-        }
+    /// Has `key` wait for all that its words need.
+    pub(super) fn begin_batches(&mut self, key: Key) -> Result<()> {
         self.review_live()?;
-        let mut group = self.gather(&key, Ties::All)?;
-        let is_loose = group.is_parted || is_ahead;
-        if is_loose {
-            self.pass.batches.loose.extend(group.into_keys());
-            group = self.gather(&key, Ties::Last)?;
-        }
-        if !(group.is_parted || group.needed.is_empty())
-            && self.pass.batches.has_waited.insert(key.clone())
+        let words = self.outline(&key)?.lacked.clone().into_iter();
+        let words = words.map(|at| Tie::Word((key.clone(), at)));
+        let mut groups = ties::groups(words, |tie| self.needs(tie))?;
+        let all = Group::joined(&groups);
+        let vacates = all.words().any(|(key, _)| self.pass.batches.outlines[key].vacates());
+        if vacates
+            && all.words().count() <= BATCH_KEYS_MAX
+            && let Some(facts) = self.write_group(&all)?
         {
-            self.pass.batches.waiting.push((key, shown));
-            // An app's index is in every batch, and would be planned for each until it has gone.
-            let mut needed = Vec::from_iter(group.needed);
-            needed.sort_by_key(|(_, writes)| *writes);
-            for (key, _) in needed {
-                let shown = self.read(|owner, former| latest(owner, former, &key))?;
-                self.pass.batches.waiting.push((key, shown));
-            }
-            return Ok(());
+            groups.clear();
+            self.note_crossed(all.ties.clone(), Some(facts));
         }
-        let is_whole = self.write_group(group, is_loose)?;
-        let mut rest = self.plan(&key, shown.clone())?;
-        match is_ahead {
-            // Its own turn lists them.
-            true => rest.orphans.clear(),
-            false => self.pass.batches.has_waited.clear(),
-        }
-        self.copy_key(&key, rest)?;
-        if !is_whole {
-            let facts = self.facts_of_parted(&key, shown)?;
-            self.pass.batches.ahead.insert(key, facts);
-        }
+        groups.reverse();
+        // Most batches are tied to no other, and a pass need not remember those.
+        let is_apart = all.ties.len() - all.words().count() < 2
+            && all.words().all(|(key, _)| !self.pass.batches.outlines[key].is_busy);
+        let passing = if is_apart { all.ties } else { BTreeSet::new() };
+        self.pass.batches.turn = Some(Turn { key, groups, passing });
         Ok(())
     }
 
-    /// Plans `key`, and the keys that it `ties` to its run.
-    fn gather(&mut self, key: &Key, ties: Ties) -> Result<Group> {
-        let mut group = Group { next: BTreeSet::from([key.clone()]), ..Group::default() };
-        let (mut batches, mut bytes, mut run_bytes) = (BTreeSet::new(), 0, 0);
-        while !group.is_parted
-            && let Some(key) = group.next.pop_first()
-        {
-            let Batches { loose, ahead, .. } = &self.pass.batches;
-            if ties == Ties::All && loose.contains(&key) {
-                return Ok(Group { is_parted: true, ..group });
-            } else if let Some(facts) = ahead.get(&key) {
-                group.behind.extend(facts.iter().flatten());
-                group.is_parted = facts.is_none();
-                continue;
+    /// Writes the next group, or else what is left of the key whose turn it is. Returns false if there is none.
+    pub(super) fn step_batches(&mut self) -> Result<bool> {
+        let Some(mut turn) = self.pass.batches.turn.take() else { return Ok(false) };
+        if let Some(group) = turn.groups.pop() {
+            let facts = self.write_group(&group)?;
+            self.note_crossed(group.ties, facts);
+            self.pass.batches.turn = Some(turn);
+            return Ok(true);
+        }
+        for tie in &turn.passing {
+            self.pass.batches.crossed.remove(tie);
+            if let Tie::Word((key, _)) = tie {
+                self.pass.batches.outlines.remove(key);
             }
-            let shown = self.read(|owner, former| latest(owner, former, &key))?;
-            let plan = self.plan(&key, shown)?;
-            let tied = match ties == Ties::All || self.may_end_moved(&plan) {
-                true => &plan.batches[..],
-                false => &plan.last_batches,
-            };
-            let is_tied = tied.iter().any(|it| batches.contains(&(it.branch, it.seq)))
-                || self.pass.batches.has_waited.contains(&key);
-            if ties == Ties::Last && !group.plans.is_empty() && !(is_tied && plan.is_one_write()) {
-                group.needed.insert(key, plan.verdict.history.len());
-                continue;
-            }
-            for batch in tied.iter().filter(|_| plan.is_one_write()) {
-                if batches.insert((batch.branch, batch.seq)) {
-                    let keys = self.keys_of_batch(*batch)?.into_iter();
-                    group
-                        .next
-                        .extend(keys.filter(|it| *it != key && !group.plans.contains_key(it)));
+        }
+        let rest = self.plan_afresh(&turn.key)?;
+        self.copy_key(&turn.key, rest).map(|()| true)
+    }
+
+    fn note_crossed(&mut self, ties: BTreeSet<Tie<Word>>, facts: Option<Vec<Head>>) {
+        for tie in ties {
+            self.pass.batches.crossed.entry(tie).or_insert_with(|| facts.clone());
+        }
+    }
+
+    fn needs(&mut self, tie: &Tie<Word>) -> Result<Vec<Tie<Word>>> {
+        let last = match tie {
+            _ if self.pass.batches.crossed.contains_key(tie) => return Ok(Vec::new()),
+            Tie::Word((key, at)) => return Ok(self.outline(key)?.needs[*at].clone()),
+            Tie::Batch(last) => last,
+        };
+        let mut needs = Vec::new();
+        for member in self.read(|owner, former| owner.members(former, last))? {
+            self.outline(&member.key)?;
+            let (key, former) = (&member.key, &*self.former);
+            let outline = &self.pass.batches.outlines[key];
+            let mut at = outline.values.iter().position(|it| it.version.save == member.save);
+            if at.is_none() {
+                let mut owner = super::reader_of(former, self.owner.env, &mut self.pass.reading);
+                let write = owner.target(former, key, member.save)?;
+                for (its, value) in outline.values.iter().enumerate() {
+                    if let Some(value) = value.write.as_ref().filter(|_| at.is_none())
+                        && owner.ends(former, value, &write, &former.root.settled)?
+                    {
+                        at = Some(its);
+                    }
+                }
+                if member.bytes.is_some() {
+                    let movers = owner.movers(former, (key, &outline.vacating), &write)?;
+                    needs.extend(owner.batches_of(former, &movers)?);
                 }
             }
-            if plan.has_writes() {
-                let value_bytes = plan.values.first().map_or(0, |it| it.version.bytes);
-                bytes += value_bytes;
-                run_bytes += (key.context.len() + key.name.len()) as u64 + WRITE_BYTES_MAX;
-                run_bytes += if value_bytes > CHUNK_BYTES as u64 { 0 } else { value_bytes };
-            }
-            let fits = group.plans.len() + group.next.len() < BATCH_KEYS_MAX
-                && bytes <= VALUE_BYTES_MAX
-                && run_bytes <= RUN_BYTES_FULL as u64;
-            group.is_parted = !plan.is_one_write() || (batches.len() > 1 && !fits);
-            group.needed.remove(&key);
-            group.plans.insert(key, plan);
+            needs.push(Tie::Word((member.key, at.unwrap_or(outline.needs.len() - 1))));
         }
-        Ok(group)
+        Ok(needs)
     }
 
-    /// Whether an end may wait for any of the key's batches, since that may have given its value a new name.
-    /// A draft's first pass has no copy to end.
-    fn may_end_moved(&self, plan: &Plan) -> bool {
-        plan.has_moved && (self.successor.root.chain > 0 || self.pass.copied.is_some())
+    fn outline(&mut self, key: &Key) -> Result<&Outline> {
+        if !self.pass.batches.outlines.contains_key(key) {
+            let plan = self.plan_afresh(key)?;
+            let outline = self.draw_outline(key, plan)?;
+            self.pass.batches.outlines.insert(key.clone(), outline);
+        }
+        Ok(&self.pass.batches.outlines[key])
     }
 
-    /// Writes the run of `group`, or parts its keys and returns false. Other runs may need one that `is_loose`.
-    fn write_group(&mut self, group: Group, is_loose: bool) -> Result<bool> {
-        let stream = match group.is_parted || !group.needed.is_empty() {
-            true => None,
-            false => self.stream_for(&group.plans, &group.behind)?,
-        };
-        let Some(stream) = stream else {
-            for key in group.into_keys() {
-                self.pass.batches.ahead.entry(key).or_default();
-            }
-            return Ok(false);
-        };
-        let Group { mut plans, mut behind, .. } = group;
-        let keys = Vec::from_iter(plans.keys().filter(|_| is_loose).cloned());
-        plans.retain(|_, plan| plan.has_writes());
-        if !plans.is_empty() {
-            behind = Vec::from_iter(self.write_together(stream, &plans, &behind)?);
+    fn draw_outline(&mut self, key: &Key, plan: Plan) -> Result<Outline> {
+        let (mut ends, movers) = self.ends_and_movers(key, &plan)?;
+        let mut moves = self.read(|owner, former| owner.batches_of(former, &movers))?;
+        // Only its ancestors tell what a write needs that vacates its key outside a batch.
+        if moves.len() < movers.len() {
+            (ends, moves) = Default::default();
         }
-        for plan in plans.into_values() {
-            self.pass.count += u64::from(!plan.values.is_empty() || !plan.outdated.is_empty());
-            self.pass.replaced.extend(plan.outdated);
+        let is_busy = plan.verdict.current.len() > 1
+            || !plan.twinned.is_empty()
+            || plan.verdict.replaced.len() + plan.verdict.deletes.len() > FEW;
+        let (values, mut needs, mut lacked) = (plan.verdict.current, Vec::new(), Vec::new());
+        // Only a key with one value has no word for its ends alone.
+        for at in 0..values.len() + usize::from(values.len() != 1) {
+            let save = values.get(at).map(|it| it.version.save);
+            let is_among = |all: &[Source]| all.iter().any(|it| Some(it.version.save) == save);
+            let writes = match save {
+                Some(save) if is_among(&plan.values) || is_among(&plan.twinned) => vec![save],
+                None if !ends.is_empty() => {
+                    let deletes = plan.verdict.firm.iter().filter(|it| it.bytes.is_none());
+                    deletes.map(|it| it.head(self.former)).collect()
+                }
+                _ => Vec::new(),
+            };
+            let own = self.read(|owner, former| owner.batches_of(former, &writes))?;
+            needs.push([own, moves.clone()].concat());
+            lacked.extend(is_among(&plan.values).then_some(at));
+        }
+        if lacked.is_empty() && !ends.is_empty() {
+            lacked.push(needs.len() - 1);
+        }
+        Ok(Outline { values, needs, lacked, ends, vacating: plan.vacating, is_busy })
+    }
+
+    /// What the words of `key` end, and the writes that may have moved any of that. The pass's list ends the rest.
+    fn ends_and_movers(&mut self, key: &Key, plan: &Plan) -> Result<(Vec<SaveId>, Vec<Head>)> {
+        let (mut ends, mut movers) = (plan.outdated.clone(), Vec::new());
+        if plan.vacating.len() <= FEW {
+            ends.extend(plan.unheard.iter().take(FEW));
+            let vacating = plan.vacating.iter().filter(|_| !ends.is_empty());
+            movers.extend(vacating.map(|it| it.head(self.former)));
+            return Ok((ends, movers));
+        }
+        for of in plan.held.iter().filter_map(Write::copy_of) {
+            let its = self.read(|owner, former| {
+                let Some((_, head)) = of.find(former, &mut owner.env.rows)? else {
+                    return Ok(Vec::new());
+                };
+                let value = owner.target(former, key, head)?;
+                owner.movers(former, (key, &plan.vacating), &value)
+            })?;
+            ends.retain(|it| !its.is_empty() || of.names().all(|name| name != *it));
+            movers.extend(its.into_iter().filter(|_| ends.contains(&of.id)));
+        }
+        Ok((ends, movers))
+    }
+
+    /// Writes the run of `group`, and returns the facts that make it safe. There are none if it must be parted.
+    fn write_group(&mut self, group: &Group) -> Result<Option<Vec<Head>>> {
+        let (mut entries, mut behind) = (BTreeMap::<Key, Entry>::new(), Vec::new());
+        for tie in group.needed.iter().chain(&group.ties) {
+            let is_whole = match (self.pass.batches.crossed.get(tie), tie) {
+                (Some(facts), _) => facts.as_ref().inspect(|it| behind.extend(*it)).is_some(),
+                (None, Tie::Word(word)) => self.enter(word, &mut entries, &mut behind)?,
+                (None, Tie::Batch(_)) => true,
+            };
+            if !is_whole || entries.len() > BATCH_KEYS_MAX {
+                return Ok(None);
+            }
         }
         behind.sort_by_key(|it| Reverse(*it));
         behind.dedup_by_key(|it| it.log);
-        self.pass.batches.ahead.extend(keys.into_iter().map(|it| (it, Some(behind.clone()))));
-        self.review_live().map(|()| true)
+        if entries.is_empty() {
+            return Ok(Some(behind));
+        }
+        let is_one_batch = group.ties.len() - group.words().count() < 2;
+        let stream = self.stream_for(&entries, &behind)?;
+        let Some(stream) = stream.filter(|_| is_one_batch || fit_one_run(&entries)) else {
+            return Ok(None);
+        };
+        let last = self.write_together(stream, &entries, &behind)?;
+        for Entry { value, ends, is_news, .. } in entries.into_values() {
+            self.pass.count += u64::from(value.is_some() || is_news);
+            self.pass.replaced.extend(ends);
+        }
+        self.review_live().map(|()| Some(Vec::from_iter(last)))
     }
 
-    /// The facts that make a parted `key` safe, if a run may descend from them and they alone do.
-    fn facts_of_parted(&mut self, key: &Key, shown: Vec<Version>) -> Result<Option<Vec<Head>>> {
-        self.review_live()?;
-        let plan = self.plan(key, shown)?;
-        if !plan.is_copied() || plan.verdict.current.is_empty() || self.may_end_moved(&plan) {
-            return Ok(None);
+    /// Adds `word` to the `entries` of a run, and its pending copy to the facts that this is `behind`. Returns false if
+    /// no run can make it safe.
+    fn enter(
+        &mut self,
+        (key, at): &Word,
+        entries: &mut BTreeMap<Key, Entry>,
+        behind: &mut Vec<Head>,
+    ) -> Result<bool> {
+        let plan = self.plan_afresh(key)?;
+        let outline = &self.pass.batches.outlines[key];
+        let source = outline.values.get(*at);
+        let is_it = |it: &&Source| source.is_some_and(|its| its.version.save == it.version.save);
+        let value = plan.values.iter().chain(&plan.twinned).find(is_it).cloned();
+        if plan.awaits_doubts
+            || plan.doubted.iter().any(|it| is_it(&it))
+            || source.is_some_and(|it| plan.awaited.contains(&it.version.save))
+            || outline.values.len() > COPIED_VALUES_MAX
+        {
+            return Ok(false);
         }
-        let mut facts = Vec::new();
-        for place in plan.held.iter().map(|it| it.place) {
-            if !self.successor.root.settled.has(place) && self.may_follow(place) {
-                facts.push(self.owner.end_of_batch(self.successor, place)?);
+        let mut ends = outline.ends.clone();
+        if value.is_none() {
+            ends.retain(|it| plan.outdated.contains(it) || plan.unheard.contains(it));
+            let names = source.map_or(&[][..], |it| &it.names);
+            let is_its =
+                |it: &&Write| it.bytes.is_none() || it.originals().any(|of| names.contains(&of));
+            let pending = Vec::from_iter(plan.held.iter().filter(is_its).map(|it| it.place));
+            for place in pending.into_iter().filter(|it| !self.successor.root.settled.has(*it)) {
+                if self.may_follow(place) {
+                    behind.push(self.owner.end_of_batch(self.successor, place)?);
+                }
             }
         }
-        Ok(Some(facts))
+        let has_value = entries.get(key).is_some_and(|it| it.value.is_some());
+        if has_value || (value.is_none() && ends.is_empty()) {
+            // Two values of one key cannot be in one log.
+            return Ok(value.is_none());
+        }
+        let (vacates, is_news) = (outline.vacates(), !plan.outdated.is_empty());
+        entries.insert(key.clone(), Entry { held: plan.held, value, ends, vacates, is_news });
+        Ok(true)
     }
 
-    /// The keys of the batch that ends at `last`.
-    fn keys_of_batch(&mut self, last: Place) -> Result<Vec<Key>> {
-        let writes = self.read(|owner, former| owner.batch_up_to(former, last))?;
-        let writes = writes.iter().filter_map(|(_, plain)| Mutation::decode(plain));
-        let writes = writes.filter(|it| !it.context.starts_with(RESERVED));
-        Ok(writes.map(|it| Key::new(it.context, it.name)).collect())
+    fn plan_afresh(&mut self, key: &Key) -> Result<Plan> {
+        let shown = self.read(|owner, former| latest(owner, former, key))?;
+        self.plan(key, shown)
     }
 
     /// Lets the plans that follow see this pass's own copies.
@@ -220,4 +292,22 @@ impl Copying<'_, '_> {
         self.pass.live = self.owner.live(self.successor)?;
         Ok(())
     }
+}
+
+impl Outline {
+    fn vacates(&self) -> bool {
+        !(self.ends.is_empty() || self.vacating.is_empty())
+    }
+}
+
+fn fit_one_run(entries: &BTreeMap<Key, Entry>) -> bool {
+    let (mut bytes, mut run_bytes) = (0, 0);
+    for (key, entry) in entries {
+        let value_bytes = entry.value.as_ref().map_or(0, |it| it.version.bytes);
+        bytes += value_bytes;
+        run_bytes += (key.context.len() + key.name.len()) as u64 + WRITE_BYTES_MAX;
+        run_bytes += if value_bytes > CHUNK_BYTES as u64 { 0 } else { value_bytes };
+    }
+    // Any run may pass its bound by one fact.
+    bytes <= VALUE_BYTES_MAX && run_bytes <= (RUN_BYTES_FULL + CHUNK_BYTES) as u64
 }

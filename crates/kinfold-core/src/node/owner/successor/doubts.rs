@@ -16,6 +16,7 @@ use super::kept::Kept;
 use super::origin::{Origin, Original, Rank, SaveId};
 use super::placing::ENDING;
 use super::planning::Plan;
+use super::ties::{TIES, Ties};
 use super::{Copied, Copying, PAGE_KEYS, latest};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
@@ -25,7 +26,9 @@ use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::write::{Budget, Lost};
 use crate::node::owner::values::writes::Keys;
-use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Scope, Version};
+use crate::{
+    Entry, FactId, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Scope, Version,
+};
 
 pub(super) const VALUES: &str = "kinfold:doubted";
 /// An empty value here stands for a delete.
@@ -245,7 +248,7 @@ impl Owner<'_> {
         delete: &Mutation<'_>,
     ) -> Result<bool> {
         let mut moved = Vec::new();
-        if [VALUES, DELETES, NOTES].contains(&delete.context) {
+        if [VALUES, DELETES, NOTES, TIES].contains(&delete.context) {
             if let Some(Doubt { key, .. }) = self.doubt(journal, delete.name)?
                 && self.may_be_keeping(journal, &key)?
             {
@@ -331,7 +334,9 @@ impl Owner<'_> {
         let Some(Doubt { device, original, .. }) = self.doubt(journal, name)? else {
             return Ok(false);
         };
-        Ok(marks.has_brought(journal, device, original)
+        let is_hidden = delete == SaveId::of_hidden(original.fact);
+        Ok((marks.has_brought(journal, device, original)
+            || (is_hidden && marks.reaches(device, original)))
             && self.original_of(journal, &orphan.save)?.is_some_and(|it| it.id == delete.alias()))
     }
 
@@ -344,7 +349,7 @@ impl Owner<'_> {
         let Some(listed) = journal.find(&mut self.env.rows, &note.save)? else { return Ok(false) };
         let (newest, mut saves) = (self.newest(journal, &doubt.key)?, Vec::new());
         self.visit_history(journal, &doubt.key, newest, |write| {
-            let is_save = write.origin.is_none() && journal.root.settled.has(write.place);
+            let is_save = write.is_owners() && journal.root.settled.has(write.place);
             saves.extend(is_save.then_some(write.place));
         })?;
         // Each branch's latest is first, and descends from the rest.
@@ -365,10 +370,10 @@ impl Owner<'_> {
         let (newest, of) = (self.newest(journal, &key)?, SaveId::of(original.fact));
         let (mut copies, mut saves, mut is_ended) = (Vec::new(), Vec::new(), false);
         self.visit_history(journal, &key, newest, |write| {
-            is_ended |= write.ends(false).any(|it| it == of);
+            is_ended |= !write.is_owners() && write.ends(false).any(|it| it == of);
             if write.originals().any(|it| it == of) {
                 copies.push(write.clone());
-            } else if write.origin.is_none() && journal.root.settled.has(write.place) {
+            } else if write.is_owners() && journal.root.settled.has(write.place) {
                 saves.push(write.clone());
             }
         })?;
@@ -382,7 +387,7 @@ impl Owner<'_> {
     }
 
     /// A page of the puts and deletes that are set aside, by name.
-    fn doubted(
+    pub(super) fn doubted(
         &mut self,
         journal: &Journal,
         prefix: &str,
@@ -408,7 +413,11 @@ impl Owner<'_> {
         Ok(note.and_then(|it| decode(&it)))
     }
 
-    fn as_orphans(&mut self, journal: &Journal, values: Vec<Entry>) -> Result<Vec<Orphan>> {
+    pub(super) fn as_orphans(
+        &mut self,
+        journal: &Journal,
+        values: Vec<Entry>,
+    ) -> Result<Vec<Orphan>> {
         let mut orphans = Vec::new();
         for value in values {
             let Version { save, bytes, saved_s, .. } = value.versions[0];
@@ -425,7 +434,11 @@ impl Owner<'_> {
         Ok(orphans)
     }
 
-    fn name_if_doubted(&mut self, journal: &Journal, save: &Head) -> Result<Option<String>> {
+    pub(super) fn name_if_doubted(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+    ) -> Result<Option<String>> {
         let Some(place) = journal.find(&mut self.env.rows, save)? else { return Ok(None) };
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
@@ -443,6 +456,7 @@ impl Owner<'_> {
         aside: &Key,
         kept: Option<Head>,
     ) -> Result<Head> {
+        let has_ties = !latest(self, journal, &Key::new(TIES, &aside.name))?.is_empty();
         let mut delete = |context: &str| {
             let key = Key::new(context, &aside.name);
             match kept {
@@ -451,6 +465,7 @@ impl Owner<'_> {
             }
         };
         delete(&aside.context)?;
+        has_ties.then(|| delete(TIES)).transpose()?;
         delete(NOTES)
     }
 }
@@ -459,7 +474,12 @@ impl Copying<'_, '_> {
     /// Saves a value of `key` as one in doubt, unless that has been done.
     pub(super) fn set_aside(&mut self, key: &Key, value: &Source) -> Result<()> {
         let doubt = Doubt::new(key, &value.version);
-        self.write_doubt(&key_in_doubt(key, value), value, &doubt, Origin::default())
+        self.write_doubt(
+            &key_in_doubt(key, value),
+            value,
+            (&doubt, &Ties::default()),
+            Origin::default(),
+        )
     }
 
     /// Saves an orphan for a write of `key` that is not firm. If this device `knows_all` that the key shows, the
@@ -477,21 +497,23 @@ impl Copying<'_, '_> {
             self.owner.seal(self.successor)?;
             origin.ends.push(self.owner.digest_of_shown(self.successor, key)?);
         }
-        self.write_doubt(&key_of_open(key, write), write, &Doubt::new(key, &write.version), origin)
+        let (doubt, ties) = (Doubt::new(key, &write.version), self.ties_of(key, write)?);
+        self.write_doubt(&key_of_open(key, write), write, (&doubt, &ties), origin)
     }
 
     /// Copies what the former journal has set aside under `key`.
     pub(super) fn copy_doubt(&mut self, key: &Key, plan: &Plan) -> Result<()> {
         // Its first original may have a copy that shows, so neither is ended with the other.
-        let is_own =
-            |name: &SaveId| plan.verdict.history.iter().any(|it| SaveId::of(it.fact) == *name);
-        self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0).filter(is_own));
+        let mut own = Vec::new();
+        self.visit_former(key, |it| own.push(SaveId::of(it.fact)))?;
+        self.pass.replaced.extend(plan.verdict.replaced.iter().filter(|it| own.contains(it)));
         self.pass.replaced.extend(&plan.outdated);
         if let Some(value) = plan.values.iter().chain(&plan.doubted).chain(&plan.orphans).next()
             && let Some(doubt) = self.read(|owner, former| owner.doubt(former, &key.name))?
         {
             let original = Some(Original::of(value.version.save, None));
-            self.write_doubt(key, value, &doubt, Origin { original, ends: Vec::new() })?;
+            let ties = self.read(|owner, former| owner.ties_named(former, &key.name))?;
+            self.write_doubt(key, value, (&doubt, &ties), Origin { original, ends: Vec::new() })?;
             self.pass.count += 1;
         }
         Ok(())
@@ -501,7 +523,7 @@ impl Copying<'_, '_> {
         &mut self,
         aside: &Key,
         source: &Source,
-        doubt: &Doubt,
+        doubt: (&Doubt, &Ties),
         origin: Origin,
     ) -> Result<()> {
         if self.relies_on_key(aside)? {
@@ -517,12 +539,13 @@ impl Copying<'_, '_> {
         &mut self,
         aside: &Key,
         source: &Source,
-        doubt: &Doubt,
+        (doubt, ties): (&Doubt, &Ties),
         origin: Origin,
     ) -> Result<()> {
         if aside.context == VALUES {
             self.owner.check_value_fits(self.successor, source.version.bytes)?;
         }
+        self.write_ties(&aside.name, ties)?;
         let note = Key::new(NOTES, &aside.name);
         let note = self.write_own_in((ENDING, Lane::Main), &note, &encode(doubt), Vec::new())?;
         self.copy(ENDING, aside, source, origin, vec![note]).map(drop)
@@ -536,6 +559,9 @@ impl Copying<'_, '_> {
             && let Some(plan) = self.plan_unasked(&key)?
             && let of = Original::of(original, None)
             && match aside.context == DELETES {
+                true if open_name(&aside.name) == Some(SaveId::of_hidden(original.fact)) => {
+                    plan.verdict.current.is_empty() && plan.outdated.is_empty()
+                }
                 true => plan.verdict.deletes.contains(&of.id) && plan.outdated.is_empty(),
                 false => self.read(|owner, it| owner.is_replaced(it, &plan.verdict, &of, heeds_releases))?,
             }
@@ -567,5 +593,14 @@ fn open_name(name: &str) -> Option<SaveId> {
 }
 
 fn prefix_of(key: &Key) -> String {
-    format!("{:.32}/", Hash::of("kinfold 1 doubt", key))
+    format!("{:.32}/", hash_of(key))
+}
+
+/// The start of that.
+pub(super) fn digest_of(key: &Key) -> SaveId {
+    SaveId::of(FactId(hash_of(key).0))
+}
+
+fn hash_of(key: &Key) -> Hash {
+    Hash::of("kinfold 1 doubt", key)
 }

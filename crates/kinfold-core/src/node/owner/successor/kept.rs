@@ -11,7 +11,7 @@ use crate::{FactId, Hash, Key, Result, Scope};
 
 /// The orphan of a write that is not firm, as it is kept.
 #[derive(Clone, Copy)]
-pub(in crate::node::owner) struct Kept {
+pub(in crate::node) struct Kept {
     name: SaveId,
     /// Where the former journal has that write, and a digest of what its key showed.
     made: Option<(Original, SaveId)>,

@@ -152,7 +152,7 @@ impl Copying<'_, '_> {
     /// Whether a pass would neither write nor list anything for `key`.
     fn is_accounted_for(&mut self, key: &Key) -> Result<bool> {
         let plan = self.plan(key, Vec::new())?;
-        let replaced = plan.verdict.replaced.iter().map(|it| &it.0).chain(&plan.verdict.deletes);
+        let replaced = plan.verdict.replaced.iter().chain(&plan.verdict.deletes);
         if replaced.clone().next().is_some() {
             self.pass.relied.join(&self.pass.lists.saves);
         }

@@ -76,6 +76,12 @@ impl Copied {
         self.sound.contains(head)
     }
 
+    /// Whether a settled mark of `phone` has come as far as its own `save`.
+    pub(super) fn reaches(&self, phone: PeerKey, save: Head) -> bool {
+        let reaches = |head: &Head| head.log == save.log && head.seq >= save.seq;
+        self.settled.iter().any(|(by, head)| *by == phone && reaches(head))
+    }
+
     /// Whether they name all that this phone holds of the `former` journal.
     pub fn covers(&self, former: &Journal) -> bool {
         former.branches().all(|(tip, branch)| tip.seq == branch.start || self.has(&branch.tip))
@@ -206,19 +212,21 @@ impl Copying<'_, '_> {
     /// Its pass copied each value that no write had hidden, so all such writes must be firm.
     pub(super) fn first_old_mark_stands_in(
         &mut self,
-        save: &Head,
+        (key, save): (&Key, &Head),
         verdict: &Verdict,
     ) -> Result<bool> {
+        if !is_within(self.former, &mut self.owner.env.rows, &self.reach.first_old, save)? {
+            return Ok(false);
+        }
+        let mut hiding = Vec::new();
+        self.visit_former(key, |it| {
+            hiding.extend((!verdict.is_firm(it) && it.fact != save.fact).then_some(it.place));
+        })?;
         let (reach, rows) = (&self.reach, &mut self.owner.env.rows);
-        let mut hiding = verdict
-            .infirm_history()
-            .filter(|it| it.fact != save.fact && reach.first_old.has(it.place));
+        hiding.retain(|it| reach.first_old.has(*it));
         // The founder's own were firm then, even if they are orphans now.
-        Ok(is_within(self.former, rows, &reach.first_old, save)?
-            && hiding.clone().all(|it| reach.brought.has(it.place))
-            && (hiding.next().is_some()
-                || reach.lacks_founders
-                || self.successor.has_released(rows)?))
+        Ok(hiding.iter().all(|it| reach.brought.has(*it))
+            && (!hiding.is_empty() || reach.lacks_founders || self.successor.has_released(rows)?))
     }
 
     pub(super) fn write_mark(&mut self) -> Result<()> {

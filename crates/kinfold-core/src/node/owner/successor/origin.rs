@@ -10,6 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::PAGE_KEYS;
 use super::kept::Kept;
 use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
@@ -19,7 +20,7 @@ use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::rows::Rows;
-use crate::{FactId, Head, Key, LogId, Result, Scope};
+use crate::{FactId, Hash, Head, Key, LogId, Result, Scope};
 
 /// The most saves that one copy ends.
 pub(in crate::node::owner) const ENDS_MAX: usize = 64;
@@ -74,6 +75,11 @@ pub(in crate::node::owner) struct Ended(BTreeSet<SaveId>);
 impl SaveId {
     pub fn of(FactId([a, b, c, d, e, f, g, h, ..]): FactId) -> Self {
         Self([a, b, c, d, e, f, g, h])
+    }
+
+    /// The name of the orphan that tells of a pending `write` which a firm one has replaced. The lists have its own.
+    pub fn of_hidden(write: FactId) -> Self {
+        Self::of(FactId(Hash::of("kinfold 1 hidden write", &write).0))
     }
 
     /// What the orphan of a write that is not firm names in its place, and so does not account for it.
@@ -201,6 +207,25 @@ impl Write {
         [SaveId::of(self.fact)].into_iter().chain(self.originals())
     }
 
+    /// Whether it ends each copy of `original` by name.
+    pub fn ends_copies_of(&self, original: Original) -> bool {
+        self.ends(false).any(|it| original.names().any(|name| name == it))
+    }
+
+    /// The turn that its original had, if it is the copy of one among several values. A batch decides how many
+    /// ancestors such a copy has.
+    pub fn turn(&self) -> Option<u64> {
+        let notes = self.dismissed.iter().flatten().filter(|_| self.origin.is_some());
+        notes.filter(|it| **it == Stretch::of_turn(it.log, it.first)).map(|it| it.first).next()
+    }
+
+    /// Whether the owner has made it, and neither a pass nor the keeping of an orphan.
+    pub fn is_owners(&self) -> bool {
+        self.origin
+            .as_ref()
+            .is_none_or(|it| it.original.is_none() && self.hashes().next().is_some())
+    }
+
     pub fn is_twin_of(&self, other: &Self) -> bool {
         self.originals().any(|name| other.originals().any(|it| it == name))
     }
@@ -248,8 +273,9 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Adds to the `plain` text of a save the former one that it has `kept`, and the originals of the unacknowledged
-    /// copies that it replaces. Those may end up as orphans, which say nothing of their twins. It follows the `dismissed`.
+    /// Adds to the `plain` text of a save the former one that it has `kept`, and the originals of the copies that it
+    /// replaces without descending from them. It may count where those never do, and only they tell of their twins.
+    /// It follows the `dismissed`.
     pub(in crate::node::owner) fn end_dismissed_copies(
         &mut self,
         journal: &Journal,
@@ -271,9 +297,40 @@ impl Owner<'_> {
             let copies = shown.iter().chain(&orphans).filter(|it| is_at_risk(it.place));
             ends.extend(copies.flat_map(Write::originals));
         }
+        let mut listed = dismissed.into_iter().flatten().filter_map(Stretch::hash).peekable();
+        if listed.peek().is_some()
+            && self.newest(journal, key)?.iter().any(|it| it.origin.is_some())
+        {
+            for head in listed {
+                let names =
+                    self.target(journal, key, head)?.original.into_iter().flat_map(Original::names);
+                ends.extend(Vec::from_iter(names.filter(|it| !ends.contains(it))));
+            }
+        }
         if dismissed.is_some() && !ends.is_empty() {
             ends.truncate(ENDS_MAX - TRAILING_ENDS);
             encode_into(plain, &Origin { original, ends });
+        }
+        Ok(())
+    }
+
+    /// The same as [`Self::visit_history`], for a visitor that reads further rows. It holds a page at a time.
+    pub(super) fn page_history(
+        &mut self,
+        journal: &Journal,
+        (key, last): (&Key, &[Write]),
+        mut visit: impl FnMut(&mut Self, Write) -> Result<()>,
+    ) -> Result<()> {
+        for write in last {
+            let (mut page, mut before) = (vec![write.clone()], Some(write.place.before()));
+            while let Some(from) = before {
+                visit_older(journal, &mut self.env.rows, key, from, |older| {
+                    page.push(older);
+                    page.len() < PAGE_KEYS
+                })?;
+                before = page.get(PAGE_KEYS - 1).map(|it| it.place.before());
+                page.drain(..).try_for_each(|it| visit(self, it))?;
+            }
         }
         Ok(())
     }

@@ -151,7 +151,12 @@ impl Owner<'_> {
 impl Copying<'_, '_> {
     fn end_if_outdated(&mut self, key: &Key) -> Result<()> {
         let Some(plan) = self.plan_unasked(key)? else { return Ok(()) };
-        self.write_copies(key, &plan.held, &[], if plan.has_moved { &[] } else { &plan.outdated })
+        self.write_copies(
+            key,
+            &plan.held,
+            &[],
+            if plan.vacating.is_empty() { &plan.outdated } else { &[] },
+        )
     }
 
     /// The plan for `key`, if what it finds replaced may go unasked. A key with a write beyond the

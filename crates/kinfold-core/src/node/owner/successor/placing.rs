@@ -10,10 +10,10 @@ use super::doubts::DELETES;
 use super::judging::{Kind, Source};
 use super::marks::MARKS;
 use super::origin::{ENDS_MAX, Origin, Original, SaveId, TRAILING_ENDS, dismisses_nothing};
-use super::planning::Plan;
 use crate::ids::encode_into;
 use crate::journal::Cut;
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, Mutation, UNDATED, Value};
 use crate::node::owner::values::write::batch::Notes;
 use crate::node::owner::values::writes::Write;
@@ -33,6 +33,18 @@ const _: () = assert!(ENDING <= LogId::SIDES_MAX);
 
 /// More than a write of a pass costs against the quota, besides its key, its value and its ends.
 pub(super) const WRITE_BYTES_MAX: u64 = 512;
+
+/// The one write that a run has for a key.
+pub(super) struct Entry {
+    /// The key's current writes in the successor.
+    pub held: Vec<Write>,
+    pub value: Option<Source>,
+    pub ends: Vec<SaveId>,
+    /// Whether a batch may have moved one of those.
+    pub vacates: bool,
+    /// Whether it ends a copy that shows.
+    pub is_news: bool,
+}
 
 /// What a fact of a pass holds.
 #[derive(Clone, Copy, PartialEq)]
@@ -90,15 +102,15 @@ impl Copying<'_, '_> {
         self.copy(streams[0], key, first, origin, [parents, below].concat()).map(drop)
     }
 
-    /// The first stream in which a write of each key of the `plans`, `behind` some facts, replaces nothing that must stay.
+    /// The first stream in which a write of each key of the `entries`, `behind` some facts, replaces nothing that must stay.
     pub(super) fn stream_for(
         &mut self,
-        plans: &BTreeMap<Key, Plan>,
+        entries: &BTreeMap<Key, Entry>,
         behind: &[Head],
     ) -> Result<Option<usize>> {
         let mut streams = Vec::from_iter(OWN..ENDING);
-        for (key, plan) in plans {
-            let staying = self.staying(&plan.held, &plan.ends());
+        for (key, entry) in entries {
+            let staying = self.staying(&entry.held, &entry.ends);
             if !staying.is_empty() {
                 let sides = self.sides_beside(key, &staying, behind)?;
                 streams.retain(|it| sides.contains(it));
@@ -107,56 +119,63 @@ impl Copying<'_, '_> {
         Ok(streams.first().copied())
     }
 
-    /// Writes the one copy or end of each of the `plans` as a batch in `stream`, the ends last, and `behind` some facts.
+    /// Writes the `entries` as a batch in `stream`, the ends last, and `behind` some facts.
     /// Returns its last fact.
     pub(super) fn write_together(
         &mut self,
         stream: usize,
-        plans: &BTreeMap<Key, Plan>,
+        entries: &BTreeMap<Key, Entry>,
         behind: &[Head],
     ) -> Result<Option<Head>> {
-        let values = || plans.iter().filter_map(|(key, it)| Some((key, it, it.values.first()?)));
-        let origin = |it: &Plan| Origin { original: None, ends: fitting(&it.ends()).into() };
+        let values = || entries.iter().filter_map(|(key, it)| Some((key, it, it.value.as_ref()?)));
+        let origin = |it: &Entry| Origin { original: None, ends: fitting(&it.ends).into() };
         let lanes = values().map(|it| lane_of(it.2)).chain(behind.iter().map(|it| it.log.lane));
         let log = (stream, lanes.max().unwrap_or(Lane::Main));
         let mut bytes = values().map(|it| it.2.version.bytes).sum();
         let mut ends = Vec::new();
-        for (key, plan) in plans {
-            let Origin { ends: names, .. } = origin(plan);
+        for (key, entry) in entries {
+            let Origin { ends: names, .. } = origin(entry);
             bytes += (key.context.len() + key.name.len() + size_of_val(&names[..])) as u64;
             bytes += WRITE_BYTES_MAX;
-            if plan.values.is_empty() {
-                let ended = Vec::from_iter(plan.held.iter().filter(|it| is_ended(it, &names)));
+            if entry.value.is_none() {
+                let ended = Vec::from_iter(entry.held.iter().filter(|it| is_ended(it, &names)));
                 let ended = self.with_their_like(key, &ended)?;
                 ends.push((
                     key,
-                    plan,
+                    entry,
                     Vec::from_iter(ended.iter().map(|it| it.head(self.successor))),
                 ));
             }
         }
-        let has_put = ends.len() < plans.len();
+        let has_put = ends.len() < entries.len();
         if has_put {
             self.check_can_copy(values().map(|it| it.2), bytes)?;
         }
-        let mut parents = self.parents_over(stream, plans.values().flat_map(|it| &it.held))?;
+        let mut parents = self.parents_over(stream, entries.values().flat_map(|it| &it.held))?;
         parents.extend(behind);
         let chunks = values().map(|it| self.copy_chunks(stream, it.2, &parents));
         let chunks = chunks.collect::<Result<Vec<_>>>()?;
         self.owner.seal(self.successor)?;
         // Ends spare their copies until the fact before them has settled, so one stands for the puts that are ahead.
         let stands_in = !(has_put || behind.is_empty());
-        let writes = plans.len() + usize::from(stands_in);
+        let writes = entries.len() + usize::from(stands_in);
         let mut notes = Notes::new(self.id_of(log), writes, has_put || stands_in);
         if stands_in {
-            self.write_blank(log, notes.next(None, &[]), parents.clone())?;
+            self.write_blank(log, notes.next(None, &[], false), parents.clone())?;
+            self.owner.keep_run_whole();
         }
-        for ((key, plan, value), spans) in values().zip(chunks) {
-            let trailer = (notes.next(None, &[]), origin(plan));
+        for ((key, entry, value), spans) in values().zip(chunks) {
+            let trailer = (notes.next(None, &[], entry.vacates), origin(entry));
             self.write_copy(log, key, (value, spans), trailer, parents.clone())?;
+            self.owner.keep_run_whole();
         }
-        for (key, plan, ended) in ends {
-            self.end(log, key, (notes.next(self.tip(log), &ended), origin(plan)), parents.clone())?;
+        for (key, entry, ended) in ends {
+            self.end(
+                log,
+                key,
+                (notes.next(self.tip(log), &ended, entry.vacates), origin(entry)),
+                parents.clone(),
+            )?;
         }
         Ok(self.tip(log))
     }
@@ -308,7 +327,7 @@ impl Copying<'_, '_> {
         log: Log,
         key: &Key,
         (source, spans): (&Source, Vec<Span>),
-        (notes, mut origin): Trailer,
+        (mut notes, mut origin): Trailer,
         parents: Vec<Head>,
     ) -> Result<()> {
         let version = &source.version;
@@ -321,6 +340,9 @@ impl Copying<'_, '_> {
         } else {
             Value::Chunks { bytes: version.bytes, spans }
         };
+        if origin.original.is_none() {
+            notes.extend(source.turn.map(|it| Stretch::of_turn(self.id_of(log), it)));
+        }
         let rank = self.read(|owner, former| owner.rank_of_copy(former, source))?;
         origin.original.get_or_insert(Original::of(version.save, source.first)).rank = Some(rank);
         self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &(notes, origin), parents)

@@ -11,7 +11,7 @@ use super::origin::SaveId;
 use super::{Copied, Copying};
 use crate::journal::Place;
 use crate::node::owner::values::writes::Write;
-use crate::{Key, Result, SaveState, Scope, Version};
+use crate::{Head, Key, Result, SaveState, Scope, Version};
 
 /// What would bring a key of the successor in line with the former journal.
 #[derive(Default)]
@@ -34,41 +34,27 @@ pub(super) struct Plan {
     pub is_safe: bool,
     /// Whether a replaced save may live on as a value in doubt there. Only the list follows the copy of that.
     pub awaits_doubts: bool,
-    /// Whether only pending facts account for some firm value.
-    awaits_copy: bool,
-    /// Whether one of those is no copy that shows and that this device may descend from.
-    awaits_other: bool,
-    /// The ends of the [batches](super::batches) of the firm writes that no settled list or tally has.
-    pub batches: Vec<Place>,
-    /// Those that have given the key a value, or have left it without any.
-    pub last_batches: Vec<Place>,
-    /// Whether one of those writes is a delete, so that a replaced save may live on under another key.
-    pub has_moved: bool,
+    /// The firm values whose copy is another device's, and is pending. A run that needs one has a twin of it.
+    pub twinned: Vec<Source>,
+    /// Those for which only pending facts account, and no copy shows.
+    pub awaited: Vec<Head>,
+    /// The firm writes that vacate the key and that no settled list or tally has. A replaced save may then live on
+    /// under another key.
+    pub vacating: Vec<Write>,
     /// Whether this device holds as firm all that the successor has of the key, and all that this lists.
     /// Only then does it know that nothing there has replaced its orphans.
     pub knows_all: bool,
 }
 
 impl Plan {
-    pub fn ends(&self) -> Vec<SaveId> {
-        [&self.outdated[..], &self.unheard].concat()
-    }
-
     pub fn has_writes(&self) -> bool {
         !(self.values.is_empty() && self.outdated.is_empty() && self.unheard.is_empty())
     }
 
-    /// Whether one write is the most that it takes to make the key safe.
-    pub fn is_one_write(&self) -> bool {
-        !(self.awaits_copy || self.awaits_doubts)
-            && self.doubted.is_empty()
-            && self.values.len() < 2
-    }
-
-    /// Whether a fact that descends from the pending writes among those `held` is safe only once the key is.
-    pub fn is_copied(&self) -> bool {
-        !(self.awaits_other || self.awaits_doubts)
-            && (self.values.is_empty() && self.doubted.is_empty())
+    /// Whether any of those may be a part of a [batch](super::batches).
+    pub fn brings_batch(&self) -> bool {
+        let mut values = self.values.iter().filter_map(|it| it.write.as_ref());
+        self.has_writes() && (!self.vacating.is_empty() || values.any(Write::is_of_batch))
     }
 }
 
@@ -78,26 +64,24 @@ type Known = BTreeMap<SaveId, Place>;
 impl Copying<'_, '_> {
     /// Compares the successor's `key` with the former journal, where a stale read gives the `shown` values.
     pub(super) fn plan(&mut self, key: &Key, shown: Vec<Version>) -> Result<Plan> {
-        let brought = self.reach.brought.clone();
-        let verdict = self.read(|owner, former| owner.judge(former, key, shown, &brought))?;
+        let reach = [self.reach.brought.clone(), self.reach.covered.clone()];
+        let mut verdict = self.read(|owner, former| owner.judge(former, key, shown, &reach))?;
         let newest = self.owner.newest(self.successor, key)?;
         let (held, orphans) =
             self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
         let known = self.known(key, newest, &held)?;
         // A device that has left no mark held saves of this key that this one lacks.
-        let is_behind = self.pass.copied.is_none() && !known.is_empty() && {
-            let names = BTreeSet::from_iter(verdict.history.iter().flat_map(Write::names));
-            known.keys().any(|it| !names.contains(it))
-        };
+        let is_behind = self.pass.copied.is_none() && !self.holds_all(key, &known, |_| true)?;
         let mut plan = Plan { is_safe: true, passes_over: verdict.has_hidden, ..Plan::default() };
         for source in &verdict.current {
             let state = self.account_for(key, source, &verdict, &known)?;
             plan.is_safe &= state == Some(SaveState::Acknowledged);
             if state == Some(SaveState::Pending) {
-                let mut own = held.iter().filter(|it| self.may_follow(it.place));
-                plan.awaits_copy = true;
-                plan.awaits_other |=
-                    !own.any(|it| it.originals().any(|of| source.names.contains(&of)));
+                match held.iter().find(|it| it.originals().any(|of| source.names.contains(&of))) {
+                    Some(copy) if self.may_follow(copy.place) => {}
+                    Some(_) => plan.twinned.push(source.clone()),
+                    None => plan.awaited.push(source.version.save),
+                }
             }
             if state.is_none() {
                 match is_behind || self.is_in_doubt(source.version.save)? {
@@ -121,44 +105,46 @@ impl Copying<'_, '_> {
                 plan.orphans.push(source.clone());
             }
         }
-        plan.knows_all = !plan.orphans.is_empty() && self.knows_all(&verdict, &known)?;
-        for write in verdict.firm_history() {
-            if write.is_of_batch()
-                && self.pass.lists.state_of(&[SaveId::of(write.fact)])
-                    != Some(SaveState::Acknowledged)
-                && let Some(batch) = self.read(|owner, it| owner.last_of_batch(it, write.place))?
-            {
-                plan.batches.push(batch);
-                plan.last_batches.extend(verdict.rests_on(write).then_some(batch));
-                plan.has_moved |= write.bytes.is_none();
-            }
-        }
+        plan.knows_all = !plan.orphans.is_empty() && self.knows_all(key, &verdict, &known)?;
+        plan.vacating = std::mem::take(&mut verdict.vacating);
+        let lists = &self.pass.lists;
+        plan.vacating
+            .retain(|it| lists.state_of(&[SaveId::of(it.fact)]) != Some(SaveState::Acknowledged));
         let heeds_releases = self.pass.heeds_releases;
         for of in held.iter().chain(&orphans).filter_map(Write::copy_of) {
             if self.read(|owner, it| owner.is_replaced(it, &verdict, &of, heeds_releases))? {
                 plan.outdated.extend(of.names());
             }
         }
-        let is_unheard = |(name, place): &&(SaveId, Place)| {
-            self.pass.copied.is_some()
-                && !known.contains_key(name)
-                && !self.reach.covered.has(*place)
-        };
-        plan.unheard = verdict.replaced.iter().filter(is_unheard).map(|it| it.0).collect();
+        let is_unheard = |name: &SaveId| self.pass.copied.is_some() && !known.contains_key(name);
+        plan.unheard = verdict.uncovered.iter().copied().filter(is_unheard).collect();
         plan.awaits_doubts = !verdict.replaced.is_empty()
             && !self.read(|owner, former| owner.doubted_of(former, key))?.is_empty();
         plan.is_safe &= !plan.awaits_doubts;
         Ok(Plan { verdict, held, ..plan })
     }
 
-    fn knows_all(&mut self, verdict: &Verdict, known: &Known) -> Result<bool> {
-        for listed in verdict.firm_history().flat_map(Write::hashes) {
-            if self.former.find(&mut self.owner.env.rows, &listed)?.is_none() {
-                return Ok(false);
-            }
+    fn knows_all(&mut self, key: &Key, verdict: &Verdict, known: &Known) -> Result<bool> {
+        let mut listed = BTreeSet::new();
+        self.visit_former(key, |it| listed.extend(it.hashes().filter(|_| verdict.is_firm(it))))?;
+        let lacked = self.former.not_held(&mut self.owner.env.rows, &Vec::from_iter(listed))?;
+        Ok(lacked.is_empty() && self.holds_all(key, known, |it| verdict.is_firm(it))?)
+    }
+
+    /// Whether each save that is `known` of `key` is a former write that `counts`.
+    fn holds_all(
+        &mut self,
+        key: &Key,
+        known: &Known,
+        counts: impl Fn(&Write) -> bool,
+    ) -> Result<bool> {
+        let mut lacked = BTreeSet::from_iter(known.keys());
+        if !lacked.is_empty() {
+            self.visit_former(key, |write| {
+                write.names().filter(|_| counts(write)).for_each(|it| _ = lacked.remove(&it));
+            })?;
         }
-        let firm = BTreeSet::from_iter(verdict.firm_history().flat_map(Write::names));
-        Ok(known.keys().all(|it| firm.contains(it)))
+        Ok(lacked.is_empty())
     }
 
     /// How safe the facts are that account for `source`, if there are any. The mark will follow them.
@@ -185,7 +171,7 @@ impl Copying<'_, '_> {
         if listed == Some(SaveState::Acknowledged)
             || source.names.iter().any(|it| self.pass.lists.has_inherited(*it))
             || (grounds.is_empty()
-                && self.first_old_mark_stands_in(&source.version.save, verdict)?)
+                && self.first_old_mark_stands_in((key, &source.version.save), verdict)?)
         {
             return Ok(Some(SaveState::Acknowledged));
         }

@@ -12,9 +12,7 @@ impl Copied {
     /// Whether `phone` has brought its own `delete` in such a pass. Its settled mark says only how far it has come.
     pub(super) fn has_brought(&self, successor: &Journal, phone: PeerKey, delete: Head) -> bool {
         let mut seats = successor.epoch.devices.iter().map(|it| &it.seat);
-        let reaches = |head: &Head| head.log == delete.log && head.seq >= delete.seq;
-        seats.any(|it| it.phone() == phone && !it.card.reads_lists())
-            && self.settled.iter().any(|(by, head)| *by == phone && reaches(head))
+        seats.any(|it| it.phone() == phone && !it.card.reads_lists()) && self.reaches(phone, delete)
     }
 }
 

@@ -5,13 +5,70 @@
 //! batch goes on for as long as the marked writes of its run look like those of one call.
 
 use super::body::{Dismissed, Mutation};
+use super::index::RESERVED;
 use super::writes::Write;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
 use crate::node::env::stretches::Stretch;
-use crate::{Head, Result};
+use crate::{Head, Key, Result};
+
+/// A write of a batch.
+pub(in crate::node::owner) struct Member {
+    pub save: Head,
+    pub key: Key,
+    pub bytes: Option<u64>,
+}
 
 impl Owner<'_> {
+    /// The last write of the batch that `save` is of, if any. It is held or parked.
+    pub(in crate::node::owner) fn batch_of(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+    ) -> Result<Option<Head>> {
+        let Some(place) = journal.find(&mut self.env.rows, save)? else {
+            return Ok(self.parked_batch(journal, *save)?.last().map(|it| it.0));
+        };
+        let last = self.last_of_batch(journal, place)?;
+        last.map(|it| journal.head_at(&mut self.env.rows, it)).transpose()
+    }
+
+    /// The writes of the batch that ends at `last`, which is held or parked.
+    pub(in crate::node::owner) fn members(
+        &mut self,
+        journal: &Journal,
+        last: &Head,
+    ) -> Result<Vec<Member>> {
+        let mut writes = Vec::new();
+        match journal.find(&mut self.env.rows, last)? {
+            Some(last) => {
+                for (place, plain) in self.batch_up_to(journal, last)? {
+                    writes.push((journal.head_at(&mut self.env.rows, place)?, plain));
+                }
+            }
+            None => writes = self.parked_batch(journal, *last)?,
+        }
+        let member = |(save, plain): &(Head, Vec<u8>)| {
+            let Mutation { context, name, value, .. } = Mutation::checked(plain)?;
+            let key = Some(Key::new(context, name)).filter(|_| !context.starts_with(RESERVED))?;
+            Some(Member { save: *save, key, bytes: value.bytes() })
+        };
+        Ok(writes.iter().filter_map(member).collect())
+    }
+
+    /// Those of them that are not settled. An edit by a device of 0.9.0 may have settled the first few.
+    pub(in crate::node::owner) fn unsettled_of_batch(
+        &mut self,
+        journal: &Journal,
+        last: &Head,
+    ) -> Result<Vec<Member>> {
+        let place = journal.find(&mut self.env.rows, last)?;
+        let settled = place.map_or(0, |it| journal.root.settled.get(it.branch));
+        let mut members = self.members(journal, last)?;
+        members.retain(|it| it.save.seq > settled);
+        Ok(members)
+    }
+
     /// The last write of the batch that the one at `place` is of, if any.
     pub(in crate::node::owner) fn last_of_batch(
         &mut self,
@@ -97,7 +154,7 @@ impl Mutation<'_> {
     /// Whether it is a delete that must never count without the puts of its batch: it may be the old name of a
     /// value that has moved.
     pub(in crate::node::owner) fn is_bound(&self) -> bool {
-        self.value.bytes().is_none() && self.is_of_batch()
+        self.value.bytes().is_none() && vacates(None, self.dismissed.as_ref())
     }
 }
 
@@ -106,10 +163,21 @@ impl Write {
         has_mark(self.dismissed.as_ref())
     }
 
+    pub(in crate::node::owner) fn vacates(&self) -> bool {
+        vacates(self.bytes, self.dismissed.as_ref())
+    }
+
     /// Whether its count says that it is the last of its batch.
     pub(super) fn ends_batch(&self) -> bool {
         left_of(self.dismissed.as_ref()) == Some(1)
     }
+}
+
+/// Whether a write with that length and `list` **vacates** its key: the value that it replaces may have moved. A
+/// batch's delete always does, and any other write if it says so.
+pub(super) fn vacates(bytes: Option<u64>, list: Option<&Dismissed>) -> bool {
+    (bytes.is_none() && has_mark(list))
+        || list.into_iter().flatten().any(|it| *it == Stretch::vacating(it.log))
 }
 
 fn has_mark(list: Option<&Dismissed>) -> bool {

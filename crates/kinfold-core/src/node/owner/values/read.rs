@@ -294,7 +294,7 @@ impl Owner<'_> {
     }
 
     /// The place of `save`, unless it is parked, and its plaintext.
-    pub(super) fn open_save(
+    pub(in crate::node::owner) fn open_save(
         &mut self,
         journal: &Journal,
         save: &Head,

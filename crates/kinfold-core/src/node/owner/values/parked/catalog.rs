@@ -14,6 +14,7 @@ use crate::limits::DISMISSED_MAX;
 use crate::node::env::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::values::body::{Dismissed, Envelope, Mutation};
 use crate::node::owner::values::index::RESERVED;
+use crate::node::owner::values::marks::vacates;
 use crate::node::owner::values::writes::entry_key;
 use crate::node::{Env, Owner};
 use crate::packed::Loader;
@@ -86,6 +87,10 @@ impl ParkedWrite {
     /// How a list names just this write.
     pub fn stretch(&self) -> Stretch {
         Stretch::of(self.save, Imprint::of(self.sitting, self.saved_s))
+    }
+
+    pub(super) fn vacates(&self) -> bool {
+        vacates(self.bytes, Some(&self.dismissed))
     }
 
     /// Whether it lists the write of its key at `head` in another log, by hash or as `other`.

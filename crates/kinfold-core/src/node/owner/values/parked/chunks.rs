@@ -10,7 +10,7 @@ use crate::node::owner::values::body::{Envelope, Mutation, Value};
 use crate::node::owner::values::marks::last_of_batch;
 use crate::proposal::Span;
 use crate::rows::missing;
-use crate::{Head, Lane, Result};
+use crate::{Head, Key, Lane, Result};
 
 /// The last fact of each run from a save back to its first chunk, or to a fact that is held.
 pub(super) type Trail = Vec<Head>;
@@ -50,10 +50,35 @@ impl Owner<'_> {
         if save.log.lane != Lane::Bulk {
             return Ok(false);
         }
+        for (save, plain) in self.batch_in(journal, catalog, save)? {
+            if let Some(write) = Mutation::checked(&plain)
+                && !self.has_all_chunks(journal, catalog, (save, &write))?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The writes of the batch that the parked `save` is of, if any.
+    pub(in crate::node::owner) fn parked_batch(
+        &mut self,
+        journal: &Journal,
+        save: Head,
+    ) -> Result<Vec<(Head, Vec<u8>)>> {
+        self.catalog(journal)?.map_or(Ok(Vec::new()), |it| self.batch_in(journal, &it, save))
+    }
+
+    fn batch_in(
+        &mut self,
+        journal: &Journal,
+        catalog: &Catalog,
+        save: Head,
+    ) -> Result<Vec<(Head, Vec<u8>)>> {
+        let (mut plains, mut writes) = (Vec::new(), Vec::new());
         let Some(Segment { run, index }) = self.parked_run(catalog, &save)? else {
-            return Ok(false);
+            return Ok(writes);
         };
-        let mut plains = Vec::new();
         for (seq, body) in (run.first..).zip(&run.bodies) {
             let is_write = Envelope::split(body.bytes()).is_some_and(|(it, _)| !it.chunk);
             plains.push(if is_write { self.open_body(journal, run.log, seq, body)? } else { None });
@@ -62,17 +87,27 @@ impl Owner<'_> {
             plains.get(seq.wrapping_sub(run.first) as usize).cloned().ok_or_else(missing)
         };
         let last_of = |seq| last_of_batch(seq, run.first + plains.len() as u64, open);
-        let Some(last) = last_of(save.seq)? else { return Ok(false) };
+        let Some(last) = last_of(save.seq)? else { return Ok(writes) };
         for ((seq, plain), fact) in (run.first..=last).zip(&plains).zip(index.ids) {
-            let Some(write) = plain.as_deref().and_then(Mutation::checked) else { continue };
-            if last_of(seq)? != Some(last) {
-                continue;
-            }
-            if !self.has_all_chunks(journal, catalog, (Head { seq, fact, ..save }, &write))? {
-                return Ok(true);
+            if last_of(seq)? == Some(last) {
+                writes.extend(plain.clone().map(|plain| (Head { seq, fact, ..save }, plain)));
             }
         }
-        Ok(false)
+        Ok(writes)
+    }
+
+    /// The parked writes of `key` by `seat` that vacate it.
+    pub(in crate::node::owner) fn parked_vacating(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        seat: u32,
+    ) -> Result<Vec<Head>> {
+        if self.own_catalog(journal)?.is_none_or(|it| !it.is_listed || it.is_cleared()) {
+            return Ok(Vec::new());
+        }
+        let writes = self.parked_writes(journal, key)?.into_iter();
+        Ok(writes.filter(|it| it.save.log.seat == seat && it.vacates()).map(|it| it.save).collect())
     }
 
     /// The chunk at `seq` of the parked `save`, whose chunks are in `spans`.

@@ -268,7 +268,8 @@ impl Owner<'_> {
             others = self.last_writes(journal, key, newest, scope)?.0;
         }
         for write in &all {
-            let target = Target { head: write.save, place: None, stretch: Some(write.stretch()) };
+            let target =
+                Target { stretch: Some(write.stretch()), ..Target::unread(write.save, None) };
             let is_replaced = self.any_replaces(journal, &all, (write.save, write.stretch()))?
                 || self.is_ended(journal, key, &others, (&target, &journal.root.settled))?;
             left.extend((!is_replaced).then(|| write.clone()));

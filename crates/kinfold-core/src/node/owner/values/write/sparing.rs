@@ -19,7 +19,7 @@ pub(super) struct Beside<'a> {
     pub newest: &'a [Write],
     /// Its ancestors.
     pub below: &'a Cut,
-    /// The last delete of such a batch in each branch.
+    /// The last write that has vacated it so in each branch.
     deletes: Vec<Write>,
     /// What those spare, as far as it does not show.
     spares: Vec<Spare>,
@@ -49,7 +49,7 @@ impl Owner<'_> {
             let (place, is_bulk) = (last.place, last.head(journal).log.lane == Lane::Bulk);
             let mut goes_on = |write: Write| {
                 let is_apart = !below.has(write.place);
-                let is_found = write.bytes.is_none() && (is_bulk || write.is_of_batch());
+                let is_found = write.vacates() || (is_bulk && write.bytes.is_none());
                 deletes.extend((is_apart && is_found).then_some(write));
                 is_apart && !is_found
             };
@@ -78,7 +78,9 @@ impl Owner<'_> {
     ) -> Result<Option<Spare>> {
         let mut spare = beside.spares.iter().find(|it| it.value == value.head).copied();
         for delete in &beside.deletes {
-            if self.ends(journal, delete, value, beside.below)? {
+            if value.original.is_some_and(|of| delete.ends_copies_of(of))
+                || self.ends(journal, delete, value, beside.below)?
+            {
                 spare = Some(Spare { value: value.head, batch: delete.head(journal) });
             }
         }
@@ -144,8 +146,7 @@ impl Owner<'_> {
                 .any(|it| it.log == head.log && (it.first..=it.last).contains(&head.seq))
         });
         for head in journal.not_held(&mut self.env.rows, &named)? {
-            let spare =
-                self.left_to(journal, beside, &Target { head, place: None, stretch: None })?;
+            let spare = self.left_to(journal, beside, &Target::unread(head, None))?;
             spares.extend(spare.filter(|it| !spares.contains(it)));
         }
         Ok(spares)

@@ -1,0 +1,144 @@
+//! Making orphans again, as saves of this device (R5, R11).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ties::{Group, Tie};
+use super::words::{Tied, Word};
+use crate::journal::{Journal, Place};
+use crate::node::Owner;
+use crate::node::owner::values::body::{Mutation, Value};
+use crate::node::owner::values::read::gone;
+use crate::node::owner::values::write::Lost;
+use crate::node::owner::values::write::batch::{Chunks, Making, Part};
+use crate::{Error, Head, Key, Lane, Result};
+
+/// What has come of some tied words.
+#[derive(Default)]
+pub(super) struct Repeated {
+    pub saves: BTreeMap<Key, Head>,
+    /// Why a group stays orphans, if no run holds it.
+    pub refusal: Option<Error>,
+}
+
+impl Owner<'_> {
+    /// Makes the `tied` words again, each group whole and behind what it needs. A group that needs any of those `left`
+    /// is left too.
+    pub(super) fn repeat(
+        &mut self,
+        journal: &mut Journal,
+        tied: &Tied,
+        lost: Lost,
+        left: &mut BTreeSet<Tie<Key>>,
+    ) -> Result<Repeated> {
+        let (mut repeated, all) = (Repeated::default(), Group::joined(&tied.groups));
+        if tied.words.values().any(|it| it.vacates) && all.ties.is_disjoint(left) {
+            match self.repeat_group(journal, (tied, &all), lost, Lane::Main) {
+                Err(Error::Invalid(_) | Error::Refused(_)) => {}
+                done => return done.map(|(saves, _)| Repeated { saves, ..repeated }),
+            }
+        }
+        let mut lanes = BTreeMap::new();
+        for group in &tied.groups {
+            let needed = group.needed.iter().map(|it| lanes.get(it).copied());
+            let lane = needed.chain([Some(Lane::Main)]).collect::<Option<Vec<_>>>();
+            let lane =
+                lane.and_then(|it| it.into_iter().max()).filter(|_| group.ties.is_disjoint(left));
+            match lane.map(|lane| self.repeat_group(journal, (tied, group), lost, lane)) {
+                Some(Ok((saves, lane))) => {
+                    repeated.saves.extend(saves);
+                    lanes.extend(group.ties.iter().map(|it| (it, lane)));
+                    continue;
+                }
+                Some(Err(why @ (Error::Invalid(_) | Error::Refused(_)))) => {
+                    repeated.refusal = Some(why)
+                }
+                Some(Err(error)) => return Err(error),
+                None => {}
+            }
+            left.extend(group.ties.iter().cloned());
+        }
+        Ok(repeated)
+    }
+
+    /// Makes the words of `group` again as one run, in `lane` at least. Also returns the first lane in which a later
+    /// write descends from all that this device has pending of that group.
+    fn repeat_group(
+        &mut self,
+        journal: &mut Journal,
+        (tied, group): (&Tied, &Group<Tie<Key>>),
+        lost: Lost,
+        mut lane: Lane,
+    ) -> Result<(BTreeMap<Key, Head>, Lane)> {
+        let (seat, mut words) = (self.writer(journal)?.number, Vec::new());
+        for key in group.words() {
+            match tied.words.get(key) {
+                Some(word) => words.push((key, word, self.open_save(journal, &word.save)?.1)),
+                None => {
+                    let mut pending = self.newest(journal, key)?;
+                    pending.retain(|it| !journal.root.settled.has(it.place));
+                    let logs = pending.iter().map(|it| it.head(journal).log);
+                    lane =
+                        logs.filter(|it| it.seat == seat).map(|it| it.lane).fold(lane, Lane::max);
+                }
+            }
+        }
+        let mut parts = Vec::new();
+        for &(key, &Word { save, vacates }, ref plain) in &words {
+            let (value, kept) = Mutation::decode(plain).ok_or_else(gone)?.into_kept();
+            let (value, before) = match value {
+                Value::Deleted => (None, None),
+                Value::Whole(whole) => (Some(whole), None),
+                Value::Chunks { bytes, .. } => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
+            };
+            parts.push(Part { key, value, before, lost, vacates, kept });
+        }
+        parts.sort_by_key(|it| it.value.is_none());
+        let saves = match &words[..] {
+            [] => Vec::new(),
+            [(key, word, _)]
+                if group.ties.len() == 1 && group.needed.is_empty() && !word.vacates =>
+            {
+                vec![self.repeat_save(journal, key, &word.save, lost)?]
+            }
+            _ => self.write_batch(journal, &parts, Making::Again(lane))?,
+        };
+        let lane = saves.iter().map(|it| it.log.lane).fold(lane, Lane::max);
+        Ok((parts.iter().map(|it| it.key.clone()).zip(saves).collect(), lane))
+    }
+
+    /// Makes the put or delete of `key` at `place` again, as a new save.
+    pub(in crate::node) fn write_again(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        place: Place,
+        lost: Lost,
+    ) -> Result<Head> {
+        let save = journal.head_at(&mut self.env.rows, place)?;
+        self.repeat_save(journal, key, &save, lost)
+    }
+
+    /// The same for a `save` that is held or parked.
+    fn repeat_save(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        save: &Head,
+        lost: Lost,
+    ) -> Result<Head> {
+        let (_, plain) = self.open_save(journal, save)?;
+        let (value, kept) = Mutation::decode(&plain).ok_or_else(gone)?.into_kept();
+        let Value::Chunks { bytes, .. } = value else {
+            return self.write_ending(journal, key, Lane::Main, value, lost, kept);
+        };
+        self.check_value_fits(journal, bytes)?;
+        self.check_can_dismiss(journal, key, lost)?;
+        let mut spans = Vec::new();
+        for index in 0.. {
+            let Some(chunk) = self.chunk(journal, save, index)? else { break };
+            self.write_chunk(journal, key, &mut spans, &chunk)?;
+            self.env.shed_news(journal)?;
+        }
+        self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, kept)
+    }
+}
