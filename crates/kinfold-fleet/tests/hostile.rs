@@ -5,8 +5,7 @@ use std::ops::Range;
 use kinfold_fleet::hostile::{self, Kind, Trials};
 
 #[test]
-#[should_panic(expected = "its closing names less than it had vouched for")]
-fn known_issue_a_late_closing_names_the_base_that_its_guardian_had_receipted() {
+fn a_late_closing_may_leave_out_a_fork_that_the_commit_rules_out() {
     hold(Kind::Liars, 41_017_209..41_017_210, &[]);
 }
 

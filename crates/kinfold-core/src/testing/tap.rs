@@ -62,6 +62,8 @@ pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
 pub struct Lineage {
     /// Its log and position.
     pub place: (LogId, u64),
+    /// The fact before it, or all zeros, and then the run's own.
+    pub chain: Vec<FactId>,
     /// The heads of other logs.
     pub parents: Vec<Head>,
     /// If it is a base, the epoch that it is for.
@@ -74,6 +76,7 @@ pub fn lineages(frame: &[u8], journal: JournalId) -> Vec<Lineage> {
     let runs = messages(frame, journal).filter_map(run);
     runs.map(|run| Lineage {
         place: (run.log, run.first),
+        chain: [run.previous].into_iter().chain(run.ids(journal)).collect(),
         parents: run.parents,
         base: run.base.map(|base| base.epoch),
     })

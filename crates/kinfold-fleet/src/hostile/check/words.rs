@@ -3,11 +3,12 @@
 //! A guardian that breaks one of these rules breaks promise 1 or 3 only if the right phones then
 //! fail at the right time. Watching the wire finds it without that luck.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use kinfold_core::tap::{self, Lineage, Said, Word};
-use kinfold_core::{Head, JournalId, LogId, SeatKey};
+use kinfold_core::{FactId, Head, JournalId, SeatKey};
 
 use super::durable::Held;
 use crate::hostile::truth;
@@ -18,17 +19,35 @@ pub(in crate::hostile) struct Words {
     honest: BTreeMap<SeatKey, BTreeMap<u64, Said>>,
     /// A liar's closings, by version. Nothing is required of them, but a take-over may use one.
     lies: BTreeMap<u64, Said>,
-    /// The heads that each position of a log names, as seen on the wire.
-    parents: BTreeMap<(LogId, u64), BTreeSet<Head>>,
+    /// What each fact names, as seen on the wire. Logs fork, so only a hash stands for a fact.
+    named: BTreeMap<FactId, Vec<FactId>>,
     /// The epoch of each base.
-    bases: BTreeMap<(LogId, u64), u64>,
+    bases: BTreeMap<FactId, u64>,
+}
+
+/// Some heads and all their ancestors.
+struct Reach {
+    facts: BTreeSet<FactId>,
+    /// The latest epoch that any of them is a base for.
+    based: Option<u64>,
+}
+
+impl Reach {
+    /// Whether a closing that reaches this far answers for `head`: that is among the facts, or a base
+    /// among them follows the end of its seat, so that nothing can acknowledge it any more (R11).
+    fn covers(&self, head: &Head, seat_end: impl FnOnce() -> Option<u64>) -> bool {
+        self.facts.contains(&head.fact) || seat_end().is_some_and(|end| self.based >= Some(end))
+    }
 }
 
 impl Words {
     pub(in crate::hostile) fn note_parents(&mut self, frame: &[u8], journal: JournalId) {
-        for Lineage { place, parents, base } in tap::lineages(frame, journal) {
-            self.parents.entry(place).or_default().extend(parents);
-            self.bases.extend(base.map(|epoch| (place, epoch)));
+        for Lineage { chain, mut parents, mut base, .. } in tap::lineages(frame, journal) {
+            for (&previous, &fact) in chain.iter().zip(&chain[1..]) {
+                let named = parents.drain(..).map(|it| it.fact).chain([previous]);
+                self.named.insert(fact, named.collect());
+                self.bases.extend(base.take().map(|epoch| (fact, epoch)));
+            }
         }
     }
 
@@ -65,7 +84,8 @@ impl Words {
                 let mut own = truth::closings(&held.disk, journal, before);
                 own.retain(|own| own.author == said.author && own.version < said.version);
                 let known = self.closings(before).chain(lies).chain(&own);
-                let is_named = |head: &Head| self.covers(named, head, || seat_end(head.log));
+                let reach = self.reach(named);
+                let is_named = |head: &Head| reach.covers(head, || seat_end(head.log));
                 let whole = known.filter(|it| is_held(it) && heads(it).iter().all(is_named));
                 let whole: BTreeSet<_> = whole.map(|whole| whole.author).collect();
                 ensure!(
@@ -74,12 +94,15 @@ impl Words {
                 );
             }
         }
+        let own = LazyCell::new(|| self.reach(heads(&said)));
         for other in self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values) {
             let (earlier, later) =
                 if other.version < said.version { (other, &said) } else { (&said, other) };
+            let others = LazyCell::new(|| self.reach(heads(other)));
             // For a seat that ended before its epoch, a closing answers by naming its take-over.
             let covers = |head: &Head| {
-                self.covers(heads(later), head, || seat_end(head.log))
+                let reach = if other.version < said.version { &*own } else { &*others };
+                reach.covers(head, || seat_end(head.log))
                     || seat_end(head.log).is_some_and(|end| {
                         end <= later.epoch
                             || (end == later.epoch + 1 && self.is_ruled_out(head, later, threshold))
@@ -92,38 +115,26 @@ impl Words {
         Ok(())
     }
 
-    /// Whether a closing with `heads` answers for `head`: that is one of their ancestors, or a base
-    /// among them follows the end of its seat, so that nothing can acknowledge it any more (R11).
-    fn covers(&self, heads: &[Head], head: &Head, seat_end: impl FnOnce() -> Option<u64>) -> bool {
-        let reached = self.ancestors(heads);
-        let has = |log, seq| reached.get(&log) >= Some(&seq);
-        let bases = self.bases.iter().filter(|((log, seq), _)| has(*log, *seq));
-        has(head.log, head.seq)
-            || seat_end().is_some_and(|end| bases.map(|(_, epoch)| *epoch).max() >= Some(end))
-    }
-
     /// Whether a quorum of the other guardians has closed the epoch of `closing` without `head`. If its
     /// author left then, no quorum can have vouched for it (R9).
     fn is_ruled_out(&self, head: &Head, closing: &Said, threshold: usize) -> bool {
         let lies = self.lies.values().filter(|lie| lie.epoch == closing.epoch);
-        let without = self
-            .closings(closing.epoch)
-            .chain(lies)
-            .filter(|it| it.author != closing.author && !self.covers(heads(it), head, || None));
+        let without = self.closings(closing.epoch).chain(lies).filter(|it| {
+            it.author != closing.author && !self.reach(heads(it)).covers(head, || None)
+        });
         BTreeSet::from_iter(without.map(|it| it.author)).len() >= threshold
     }
 
-    /// The last position of each log that is one of `heads` or an ancestor of one.
-    fn ancestors(&self, heads: &[Head]) -> BTreeMap<LogId, u64> {
-        let (mut reached, mut open) = (BTreeMap::new(), heads.to_vec());
-        while let Some(Head { log, seq, .. }) = open.pop() {
-            let last = reached.entry(log).or_insert(0);
-            if seq > *last {
-                open.extend(self.parents.range((log, *last + 1)..=(log, seq)).flat_map(|it| it.1));
-                *last = seq;
+    fn reach(&self, heads: &[Head]) -> Reach {
+        let (mut facts, mut open) =
+            (BTreeSet::new(), Vec::from_iter(heads.iter().map(|it| it.fact)));
+        while let Some(fact) = open.pop() {
+            if facts.insert(fact) {
+                open.extend(self.named.get(&fact).into_iter().flatten());
             }
         }
-        reached
+        let bases = self.bases.iter().filter(|(fact, _)| facts.contains(fact));
+        Reach { based: bases.map(|(_, epoch)| *epoch).max(), facts }
     }
 
     fn closings(&self, epoch: u64) -> impl Iterator<Item = &Said> {
