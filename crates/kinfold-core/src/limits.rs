@@ -309,6 +309,10 @@ pub const TWIN_DROPS_MAX: usize = 1024;
 pub(crate) const TWIN_ADMISSIONS_MAX: usize = 1024;
 /// The latest time that an order to ban counts with, in the year 10889. That leaves numbers for all later orders.
 pub(crate) const BAN_ORDER_MS_MAX: u64 = 1 << 48;
+/// For how long a relay refuses a journal on which its own code has failed: an hour.
+pub(crate) const QUARANTINE_MS: u64 = 3_600_000;
+/// The most such journals. A further one takes the place of the earliest.
+pub(crate) const QUARANTINE_JOURNALS_MAX: usize = 4096;
 /// The most partitions in one move, whose phones wait together at its handover. A command moves the rest afterwards.
 pub const MOVE_PARTITIONS_MAX: usize = 256;
 /// The longest name of a relay or a site in a layout. A longer one is refused.

@@ -46,6 +46,15 @@ struct Queue {
 /// learns what to wait for.
 pub(super) type Joined = BTreeMap<JournalId, (Shared, Arc<Stake>)>;
 
+/// Work that must not be followed by a sync if it panics, which is when this is dropped.
+pub(super) struct Fuse<'a>(pub &'a Mailboxes);
+
+impl Drop for Fuse<'_> {
+    fn drop(&mut self) {
+        std::thread::panicking().then(|| self.0.note_panic());
+    }
+}
+
 impl Commits {
     /// Whether there is something to commit.
     pub fn is_needed(&self) -> bool {
@@ -103,6 +112,11 @@ impl Mailboxes {
             self.end_commit(joined);
         }
         Ok(())
+    }
+
+    /// Says that work on them has panicked, and returns the error with which every later commit fails.
+    pub fn note_panic(&self) -> Error {
+        self.commits.failure.get_or_init(|| Error::Io("the relay panicked".into())).clone()
     }
 
     /// Whether a sync has run for so long that no link should wait for it.

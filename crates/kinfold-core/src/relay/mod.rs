@@ -27,6 +27,7 @@ mod objects;
 mod offers;
 mod passes;
 mod push;
+mod quarantine;
 mod quorum_waits;
 mod refill;
 mod revision;
@@ -63,6 +64,7 @@ pub use self::push::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, Waking,
 };
+pub use self::quarantine::Quarantine;
 pub use self::revision::Revision;
 pub use self::twins::backups;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -118,6 +120,8 @@ pub struct Mailboxes {
     waking: OnceLock<Arc<Waking>>,
     timekeeper: OnceLock<quorum_waits::Timekeeper>,
     is_leaving: AtomicBool,
+    /// With the journals that were in it when these mailboxes were opened, and until when.
+    quarantine: OnceLock<(Arc<Quarantine>, BTreeMap<JournalId, u64>)>,
 }
 
 #[derive(Default)]
@@ -189,6 +193,7 @@ impl Mailboxes {
             waking: OnceLock::new(),
             timekeeper: OnceLock::new(),
             is_leaving: false.into(),
+            quarantine: OnceLock::new(),
         }
     }
 
@@ -375,7 +380,7 @@ impl Visits {
     }
 }
 
-/// A panic ends the relay, so what a poisoned lock guards is only read on the way out.
+/// A panic ends the mailboxes, so what a poisoned lock guards is only read on the way out.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

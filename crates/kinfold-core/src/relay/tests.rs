@@ -19,6 +19,7 @@ use crate::{
 const NOW_S: u64 = 1_800_000_000;
 const SYNC_FAILS: u8 = 1;
 const COMMIT_MEETS_DAMAGE: u8 = 2;
+const PUT_PANICS: u8 = 3;
 
 /// A depot or a bin.
 struct Faulty<T>(T, Arc<Probe>);
@@ -100,6 +101,7 @@ impl Store for Faulty<Box<dyn Store>> {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.fail(PUT_PANICS, DiskError::Full).expect("a bug");
         self.1.uncommitted_max.fetch_max(self.1.uncommitted.fetch_add(1, SeqCst) + 1, SeqCst);
         self.0.put(key, value)
     }
@@ -256,6 +258,25 @@ fn no_sync_counts_after_one_has_failed() {
     probe.fault.store(SYNC_FAILS, SeqCst);
     assert!(make(&mailboxes, band.save(|_| 5)).is_err());
     assert!(mailboxes.sync(Time::at(NOW_S)).is_err());
+}
+
+#[test]
+fn no_sync_counts_after_a_panic_and_only_its_journal_is_refused_afterwards() {
+    let (disk, quarantine) = (MemoryDisk::default(), Arc::default());
+    let (mailboxes, probe) = open(&disk);
+    mailboxes.keep_quarantine(&quarantine);
+    let (mut band, (mut other, founding)) = (found(&mailboxes, 1), Band::found(1, 1));
+    make(&mailboxes, founding).unwrap();
+    let _waits_for_the_sync = visit(&mailboxes, &mut band.save(|_| 5));
+    probe.fault.store(PUT_PANICS, SeqCst);
+    let save = std::panic::AssertUnwindSafe(|| drop(visit(&mailboxes, &mut band.save(|_| 5))));
+    assert!(std::panic::catch_unwind(save).is_err());
+    assert!(mailboxes.sync(Time::at(NOW_S)).is_err());
+
+    let mailboxes = open(&disk).0;
+    mailboxes.keep_quarantine(&quarantine);
+    let is_busy = |band: &mut Band| make(&mailboxes, band.fetch(0)).unwrap().retry_ms().is_some();
+    assert_eq!([is_busy(&mut band), is_busy(&mut other)], [true, false]);
 }
 
 #[test]

@@ -30,7 +30,7 @@ struct Guest {
     opening: Arc<Opening>,
 }
 
-/// Work whose panic ends the relay.
+/// Work whose panic has the relay open its disk again.
 pub struct Watched(pub Arc<Service>);
 
 /// Rings when the mailboxes have news for this connection, or a commit that it waits for has ended.
@@ -285,9 +285,10 @@ impl Watched {
 impl Drop for Watched {
     /// A panic may have left a mailbox half changed, so nothing more may be saved.
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.0.killed.cancel();
-            self.0.stop.send(Stop::Panic).ok();
+        if std::thread::panicking()
+            && let Ok(opening) = self.0.opening()
+        {
+            self.0.stop.send(Stop::Disk(opening.mailboxes.note_panic())).ok();
         }
     }
 }

@@ -121,6 +121,7 @@ impl Relay {
             opening: Mutex::new(Err(Error::Closed)),
             handshakes: listener.handshakes(),
             disk_failures: 0.into(),
+            quarantine: Arc::default(),
             tended_ms: 0.into(),
             turned_ms: 0.into(),
             old_keys: options.old_keys(credentials.key)?,

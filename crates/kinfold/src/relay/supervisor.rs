@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::{Forwarder, Mailboxes, TEND_MS};
+use kinfold_core::{Forwarder, Mailboxes, Quarantine, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,7 @@ pub struct Service {
     /// When it started, by the wall clock.
     pub started_s: u64,
     pub disk_failures: AtomicU64,
+    pub quarantine: Arc<Quarantine>,
     /// When the disk last took all that was stored.
     pub tended_ms: AtomicU64,
     /// When the runtime that serves the connections last ran a task of the metrics' server.
@@ -66,10 +67,10 @@ pub struct Opening {
 /// Why an opening ends.
 pub enum Stop {
     Close,
+    /// The disk has failed, or work on it has panicked.
     Disk(Error),
     /// A layout says that it has left its service.
     Dismissed(Error),
-    Panic,
 }
 
 impl Service {
@@ -137,6 +138,7 @@ impl Supervisor {
             Err(error) if self.started.is_some() => return Ok(Err(error)),
             started => started?,
         };
+        mailboxes.keep_quarantine(&service.quarantine);
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         service.options.metrics.inspect(|_| service.waits.quorum.follow(&mailboxes));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
@@ -188,7 +190,6 @@ impl Supervisor {
                 let now = service.clock.now();
                 Ok(mailboxes.close(now).and_then(|()| mailboxes.close_pushes(now)))
             }
-            Stop::Panic => Ok(Err(Error::Io("the relay panicked".into()))),
             Stop::Dismissed(error) => Ok(Err(error)),
             Stop::Disk(error) => Err(error),
         }

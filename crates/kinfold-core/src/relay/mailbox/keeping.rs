@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::{Mailbox, Replica};
 use crate::journal::Journal;
 use crate::relay::cache::Cache;
+use crate::relay::commits::Fuse;
 use crate::relay::objects::Bulk;
 use crate::relay::stake::{Outcome, Post, Stake};
 use crate::relay::{Bin, Inbox, Mailboxes};
@@ -84,6 +85,8 @@ impl Mailbox {
         relay: &Mailboxes,
         work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
     ) -> Result<T> {
+        // A panic drops the replica, and with it the changes for which other links await a sync.
+        let _fuse = Fuse(relay);
         let result = self.load(relay).and_then(|replica| self.work_on(relay, replica, work));
         self.effects = Effects::default();
         relay.commits.watch(result)
@@ -273,6 +276,7 @@ impl Mailbox {
     }
 
     fn save(&mut self, relay: &Mailboxes) -> Result<()> {
+        let _fuse = Fuse(relay);
         if let Some(replica) = self.replica.as_deref_mut()
             && replica.saved_bytes.take().is_some()
         {

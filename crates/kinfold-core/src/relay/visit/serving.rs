@@ -10,6 +10,7 @@ use crate::relay::cache::Shared;
 use crate::relay::held::{Cause, Part};
 use crate::relay::line::{Need, Verdict};
 use crate::relay::mailbox::Caller;
+use crate::relay::quarantine::Attempt;
 use crate::relay::{Mailbox, lock};
 use crate::statement::{Kind, Statement};
 use crate::sync::{BUSY_MS, CROWD_MS, Turn, UNREACHED_MS};
@@ -222,7 +223,9 @@ impl Visit {
         let (passed, opened_at) = (self.questions.last_passed(id), self.opened_at);
         let caller =
             &mut Caller { relay, now, inbox, session, counters, takes_backlog, passed, opened_at };
+        let attempt = Attempt::begin(relay, id, now);
         let served = work(mailbox, caller);
+        attempt.judge(&served);
         if mailbox.is_readable_by(inbox) {
             self.holding.note_readable(id);
         }
@@ -251,10 +254,11 @@ impl Visit {
         mailbox.forget_damaged(relay, now)
     }
 
-    /// The mailbox of journal `id`, unless a bound forbids this link another.
+    /// The mailbox of journal `id`, unless a bound forbids this link another, or it is in quarantine.
     pub(super) fn channel(&mut self, id: JournalId, now: Time) -> Option<Shared> {
         if !self.channels.contains_key(&id)
             && self.channels.len() < LINK_CHANNELS_MAX
+            && !self.relay.is_in_quarantine(id, now)
             && self.relay.take_channel(now.monotonic_ms)
         {
             self.channels.insert(id, self.relay.cache.mailbox(id));

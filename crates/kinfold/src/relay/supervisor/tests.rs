@@ -1,4 +1,4 @@
-//! A relay whose disk hangs.
+//! A relay whose disk hangs, or whose work panics.
 
 use kinfold_core::limits::Limits;
 use kinfold_core::{Bin, Contact, Depot, DiskError, Holders, JournalId, Role, Store};
@@ -37,6 +37,30 @@ impl Depot for Hung {
 
     fn held_bytes(&self) -> u64 {
         self.0.held_bytes()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_opens_its_disk_again_after_a_panic() {
+    let folder = tempfile::tempdir().unwrap();
+    let listen = ([127, 0, 0, 1], 0).into();
+    let options = RelayOptions { listen, ..RelayOptions::new(folder.path()) };
+    let relay = Relay::start(options).await.unwrap();
+    let service = relay.0.service.clone();
+    let watched = guest::Watched(service.clone());
+    let work = service.waits.spawn(move || {
+        let _watched = watched;
+        panic!("a bug");
+    });
+    assert!(work.await.is_err());
+    let reopened = async {
+        while service.disk_failures.load(Relaxed) == 0 || service.opening().is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = reopened => relay.close().await.unwrap(),
+        ended = relay.stopped() => panic!("it has ended: {ended:?}"),
     }
 }
 
