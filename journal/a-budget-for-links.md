@@ -37,6 +37,10 @@ A frame's work is bounded too: it weighs 12 MiB at most, only its last question 
 - The cases named three kinds of message. The test that sends every kind found two more: a member's `Outdated` left a piece of news for each listener each time (30 MB for 36 frames), and each waiting question added its link to the round's stake again.
 - A run of empty bodies takes 36 times its bytes, and was checked only after all of it had been decoded. That held for phones too.
 - The allocator keeps much of what was freed. With the frames bounded, a lone relay still grew by 457 MiB under 3,000 uploads, and by 263 with one arena. Dropping a frame's bytes once it is decoded took that to 287 with all arenas.
+- The rest was mostly TLS: to see a frame's header, each waiting connection held a record of 16 KiB twice. Phones now send that header in a record of its own, which left 261 to 296.
+- 64 MiB of frames that wait for a slow disk wander among the arenas, and cost about three times that. Counting new frames four times while the disk is behind left 120 to 138. A lower bound at all times would have slowed uploads on slow paths.
+
+With 210 links of seven kinds at once, a lone relay peaked at 631 MiB and one of a cell at 717, on 32 cores. Each thread keeps the room of the heaviest frame that it has decoded. All 20 wakes of another person succeeded (`floods-keep-out-no-wake`, with `LINKS=30 SAVES=10`).
 
 ## What it costs
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kinfold_core::limits::{FRAME_BYTES_FULL, RUN_BYTES_FULL};
@@ -24,6 +25,10 @@ const SLOW_FRAMES: u8 = 16;
 /// It is still slow if it dials again within this time. Later it may have another path.
 const SLOW_REDIAL: Duration = Duration::from_secs(60);
 
+/// While whole frames that wait for the disk have an eighth of the shared room, a further one counts this many times.
+/// Reading it would gain nothing, and the allocator keeps for each thread the most that it has ever held.
+const BEHIND_FACTOR: usize = 4;
+
 /// The senders that were slow as their connections ended: for how many more frames, and when that was.
 #[derive(Clone, Default)]
 pub struct SlowPeers(Arc<Mutex<BTreeMap<PeerKey, (u8, Instant)>>>);
@@ -41,6 +46,9 @@ pub struct Bodies {
     /// Only strangers come in numbers, so only accepted connections share a bound as well.
     arriving: Option<Arc<Semaphore>>,
     arriving_slowly: Arc<Semaphore>,
+    /// The host's count of whole frames, and the most with which it is not behind.
+    arrived_bytes: Arc<AtomicUsize>,
+    arrived_bytes_max: usize,
     /// For how many more large frames its peer counts as slow.
     slow_frames: u8,
     peer: PeerKey,
@@ -52,6 +60,19 @@ pub struct Body {
     pub bytes: Vec<u8>,
     lender: Option<Spares>,
     shares: [Option<OwnedSemaphorePermit>; 3],
+}
+
+/// The room of a whole frame that waits to be handled.
+struct Arrived {
+    _shares: [Option<OwnedSemaphorePermit>; 3],
+    bytes: usize,
+    all_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Arrived {
+    fn drop(&mut self) {
+        self.all_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 impl Default for Spares {
@@ -92,6 +113,8 @@ impl Bodies {
             ahead_bytes_max,
             arriving,
             arriving_slowly,
+            arrived_bytes: host.arrived_bytes.clone(),
+            arrived_bytes_max: host.bounds.arriving_bytes_max / 8,
             slow_frames,
             peer,
             slow_peers,
@@ -113,7 +136,9 @@ impl Bodies {
                 shares[2] =
                     self.arriving_slowly.clone().acquire_many_owned(bytes as u32).await.ok();
             }
-            shares[1] = arriving.clone().acquire_many_owned(bytes as u32).await.ok();
+            let is_behind = self.arrived_bytes.load(Relaxed) > self.arrived_bytes_max;
+            let count = if is_behind { BEHIND_FACTOR * bytes } else { bytes };
+            shares[1] = arriving.clone().acquire_many_owned(count as u32).await.ok();
         }
         let is_large = (SMALL_BYTES + 1..=SPARE_BYTES).contains(&bytes);
         match is_large.then(|| self.spares.0.lock().pop()).flatten() {
@@ -136,8 +161,11 @@ impl Drop for Bodies {
 
 impl Body {
     /// Its part of the room that connections share, if it has one. That can then outlast its bytes.
-    pub fn take_berth(&mut self) -> Option<Berth> {
-        self.shares[1].is_some().then(|| Arc::new(std::mem::take(&mut self.shares)) as Berth)
+    pub fn take_berth(&mut self, host: &Host) -> Option<Berth> {
+        self.shares[1].as_ref()?;
+        let (bytes, all_bytes) = (self.bytes.len(), host.arrived_bytes.clone());
+        all_bytes.fetch_add(bytes, Relaxed);
+        Some(Arc::new(Arrived { _shares: std::mem::take(&mut self.shares), bytes, all_bytes }))
     }
 
     /// Whether it holds a part of the room that connections share, and that has run out.

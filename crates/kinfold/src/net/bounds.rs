@@ -78,6 +78,9 @@ pub struct Bounds {
     /// Bytes that wait to be written to all connections. Past it, or past a quarter of it on one
     /// connection, the link that adds more is closed.
     pub outbound_bytes_max: usize,
+    /// Whether a large frame begins a new record of TLS, after its header. A receiver that has no room for it
+    /// then holds none of it, where it would hold 32 KiB.
+    pub sends_headers_ahead: bool,
 }
 
 impl Bounds {
@@ -89,6 +92,7 @@ impl Bounds {
         ahead_bytes_max: 128 << 10,
         reading_ahead_max: 16,
         outbound_bytes_max: 32 << 20,
+        sends_headers_ahead: true,
     };
 
     pub const RELAY: Self = Self {
@@ -99,6 +103,7 @@ impl Bounds {
         ahead_bytes_max: 8 << 20,
         reading_ahead_max: 128,
         outbound_bytes_max: 192 << 20,
+        sends_headers_ahead: false,
     };
 
     /// Only the layout's relays get this far, and each connection has one frame in hand. So they share no

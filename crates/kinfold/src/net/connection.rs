@@ -267,7 +267,12 @@ impl State {
             self.blocked.get_or_insert(now);
             if self.unflushed_bytes == 0 {
                 let mut slices = [IoSlice::new(&[]); SLICES_MAX];
-                for (slice, part) in slices.iter_mut().zip(&self.queue) {
+                let is_apart =
+                    |part: &&Vec<u8>| host.bounds.sends_headers_ahead && part.len() > SMALL_BYTES;
+                let later = self.queue.iter().skip(1).take_while(|part| !is_apart(part));
+                for (slice, part) in
+                    slices.iter_mut().zip(self.queue.front().into_iter().chain(later))
+                {
                     *slice = IoSlice::new(part);
                 }
                 slices[0].advance(self.offset);

@@ -58,6 +58,8 @@ pub struct Host {
     pub connections: Arc<Semaphore>,
     /// A permit for each byte of the large frames on those, until the node has handled them.
     pub arriving: Arc<Semaphore>,
+    /// On a relay: the bytes of those frames that are whole.
+    pub arrived_bytes: Arc<AtomicUsize>,
     /// A slow sender needs these too.
     pub arriving_slowly: Arc<Semaphore>,
     pub slow_peers: SlowPeers,
@@ -91,6 +93,7 @@ impl Host {
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Arc::new(Semaphore::new(bounds.arriving_bytes_max)),
             arriving_slowly: Arc::new(Semaphore::new(bounds.slow_bytes_max())),
+            arrived_bytes: Arc::default(),
             slow_peers: SlowPeers::default(),
             reading_ahead: Arc::new(Semaphore::new(bounds.reading_ahead_max)),
             outbound_bytes: AtomicUsize::new(0),

@@ -290,6 +290,32 @@ async fn frames_that_wait_for_room_stay_in_their_sockets() {
 }
 
 #[tokio::test]
+async fn a_phones_large_frame_begins_after_its_headers_record() {
+    let (mut ann, bob) = (Peer::new(1), Peer::new(2));
+    let mut socket = bob.connect(&ann.contact()).await.unwrap();
+    let (_, connection) = ann.expect_up(bob.key()).await;
+    assert!(send(&connection, &[0; 60_000]));
+    let first = tokio::io::AsyncBufReadExt::fill_buf(&mut socket).await.unwrap();
+    assert_eq!(first, Header { kind: Kind::Frame, bytes: 60_000 }.encode());
+}
+
+#[tokio::test]
+async fn a_host_that_is_behind_reads_fewer_large_frames() {
+    let bob = Peer::new(2);
+    let host = &bob.network.host;
+    let mut bodies = super::body::Bodies::new(host, super::liveness::Side::Accepted, bob.key());
+    let (mut berths, bytes) = (Vec::new(), host.bounds.arriving_bytes_max / 8 + 1);
+    for times in [1, 5] {
+        let mut body = bodies.next(bytes).await;
+        body.bytes.resize(bytes, 0);
+        berths.push(body.take_berth(host));
+        assert_eq!(host.arriving_bytes(), times * bytes);
+    }
+    drop(berths);
+    assert_eq!((host.arriving_bytes(), host.arrived_bytes.load(Relaxed)), (0, 0));
+}
+
+#[tokio::test]
 async fn large_frames_take_turns_in_two_buffers() {
     let (mut ann, mut bob) = (Peer::new(1), Peer::new(2));
     let [(_, near), _] = ann.meet(&mut bob).await;

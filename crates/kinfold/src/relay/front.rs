@@ -37,7 +37,7 @@ pub async fn converse(
                 next.set(read(reader));
                 match received? {
                     Received::Frame(mut frame) => {
-                        let berth = frame.take_berth();
+                        let berth = frame.take_berth(&connection.host);
                         front.receive_in(&frame, berth, clock.now());
                     }
                     Received::Arriving(bytes) => front.note_arriving(bytes, clock.now()),

@@ -95,8 +95,11 @@ impl Inlet {
         let (pipe, bell) = match self {
             Self::Socket(reader) => {
                 let mut received = reader.next().await?;
-                let berth =
-                    if let Received::Frame(it) = &mut received { it.take_berth() } else { None };
+                let berth = if let Received::Frame(it) = &mut received {
+                    it.take_berth(&reader.connection.host)
+                } else {
+                    None
+                };
                 return Ok((received, berth));
             }
             Self::Leg(pipe, bell) => (pipe, bell),

@@ -402,6 +402,19 @@ fn all_fronts_together_hold_a_bounded_amount_and_small_frames_pass_longest() {
 }
 
 #[test]
+fn a_frame_for_the_relays_own_cell_keeps_its_berth() {
+    let Rig { forwarders, now, .. } = Rig::new();
+    let (mut front, berth) = (Front::new(&forwarders[0], PHONE, None, now), Arc::new(()));
+    let upload = frame((Awaits::No, 0, 256), &[Message::For(IDS[0]), Message::Missed]);
+    front.receive_in(&upload, Some(berth.clone()), now);
+    let Some(Call::Visit(_, leg)) = front.take_calls().pop() else { panic!("it has no leg") };
+    let taken = leg.take_with_berth();
+    assert_eq!(Arc::strong_count(&berth), 2);
+    drop(taken);
+    assert_eq!(Arc::strong_count(&berth), 1);
+}
+
+#[test]
 fn a_relay_that_only_forwards_can_write_about_pushes_under_no_key() {
     for writer in [1, FRONT] {
         let mut rig = Rig::new();
