@@ -75,7 +75,7 @@ impl Partitions {
     }
 
     /// The fewest that have just these, which must be in order.
-    pub(super) fn runs(partitions: impl IntoIterator<Item = Partition>) -> Vec<Self> {
+    pub(crate) fn runs(partitions: impl IntoIterator<Item = Partition>) -> Vec<Self> {
         let all = Vec::from_iter(partitions);
         let runs = all.chunk_by(|one, next| one.0 + 1 == next.0);
         runs.map(|run| Self { first: run[0], last: run[run.len() - 1] }).collect()

@@ -93,7 +93,12 @@ impl Alone {
         failure.clone().map_or(Ok(()), Err)
     }
 
-    /// A damaged bin is forgotten, and the phone has only the other relays to ask.
+    /// Drops a phone's bin that is damaged.
+    pub fn forget_phone(&self, phone: PeerKey) -> Result<(), DiskError> {
+        self.with_phone(phone, |_| Err(DiskError::Damaged(String::new())))
+    }
+
+    /// A damaged bin is forgotten. The phone has the other relays to ask, until the sweep has listed its seats again.
     fn with_phone<T: Default>(
         &self,
         phone: PeerKey,

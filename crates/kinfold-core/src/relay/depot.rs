@@ -132,6 +132,11 @@ pub trait Depot: Send + Sync {
         Ok(())
     }
 
+    /// Reads a little more of all its rows from the disk, and returns the bins that it has found damaged.
+    fn scrub(&self) -> Result<Vec<Bin>, DiskError> {
+        Ok(Vec::new())
+    }
+
     /// Has [`tidy`](Self::tidy) erase, in time, every byte of the rows that are gone by now.
     fn purge(&self) -> Result<(), DiskError> {
         Ok(())

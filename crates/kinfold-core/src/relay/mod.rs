@@ -261,7 +261,7 @@ impl Mailboxes {
 
     /// How many journals it keeps.
     pub fn journal_count(&self) -> Result<u64> {
-        Ok(self.depot.mailbox_count()?)
+        Ok(self.depot.mailbox_count()?.saturating_sub(self.placard_count()))
     }
 
     /// The backlog that has been sent and not confirmed.

@@ -105,8 +105,13 @@ impl Mailboxes {
     }
 
     /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.
-    pub fn next_journal(&self, id: Option<JournalId>) -> Result<Option<JournalId>> {
-        Ok(self.depot.next_mailbox(id)?)
+    pub fn next_journal(&self, mut id: Option<JournalId>) -> Result<Option<JournalId>> {
+        loop {
+            id = self.depot.next_mailbox(id)?;
+            if !id.is_some_and(|id| self.is_placard(id)) {
+                return Ok(id);
+            }
+        }
     }
 }
 

@@ -2,8 +2,9 @@
 
 use super::Mailboxes;
 use super::mailbox::Replica;
+use crate::journal::Journal;
 use crate::rows::{Dirty, Rows};
-use crate::sync::{PAGE_JOURNALS, Session, seatings_of};
+use crate::sync::{PAGE_JOURNALS, Session, proposed_phones, seatings_of};
 use crate::wire::{Message, Seating};
 use crate::{JournalId, PeerKey, Result, Time};
 
@@ -19,6 +20,13 @@ impl Mailboxes {
             rows.dirty = Dirty::Yes;
             Ok(self.depot.seat(id, phone, is_seated)?)
         })
+    }
+
+    /// Lists the journal again for each phone that it names, since a list that was damaged has been dropped.
+    pub(super) fn mend_seats(&self, journal: &Journal, rows: &mut Rows) -> Result<()> {
+        let mut phones = proposed_phones(journal, rows)?;
+        phones.extend(journal.epoch.seats().map(|(_, seat)| seat.phone()));
+        phones.into_iter().try_for_each(|phone| Ok(self.depot.seat(journal.id, phone, true)?))
     }
 
     /// A crowded link gets no answer, and the phone asks again.

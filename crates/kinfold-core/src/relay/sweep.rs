@@ -135,7 +135,7 @@ impl Mailboxes {
             let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
             let is_cramped =
                 self.twins.is_none() && self.is_cramped() && rests_until_ms <= now.monotonic_ms;
-            let next = self.depot.next_mailbox(last)?;
+            let next = self.next_journal(last)?;
             if let Some(id) = next {
                 self.sweep_one(id, now)?;
             }
@@ -220,6 +220,7 @@ impl Mailboxes {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
+            self.mend_seats(journal, rows)?;
             mailbox.note_unplanned((journal, rows), self, now)?;
             self.time_swept(journal, rows, now)?;
             self.objects.sweep(journal, rows, now)?;

@@ -171,6 +171,31 @@ fn a_save_that_comes_after_the_copy_arrives_before_the_new_cell_answers() {
 }
 
 #[test]
+fn a_copy_is_out_of_date_if_either_cell_loses_its_disks_with_a_later_save() {
+    for stage in [Stage::Leaving, Stage::HandedOver] {
+        let mut it = Service::new();
+        it.world.only(&[]);
+        it.move_to(it.to);
+        it.run_until(|it| (0..3).all(|site| it.stage_on(it.relay(it.from, site)) == Some(stage)));
+        it.world.command(None);
+        it.world.only(&[OWNER]);
+        it.world.put(OWNER, "note", b"one");
+        it.world.run_for(5_000);
+        it.world.only(&[]);
+        let lost = if stage == Stage::Leaving { it.from } else { it.to };
+        for relay in [0, 1, 2].map(|site| it.relay(lost, site)) {
+            it.world.peers[relay].disk.wipe();
+            it.world.restart(relay);
+        }
+        it.world.run_for(10_000);
+        it.move_to(it.to);
+        it.finish();
+        it.world.only(&[SECOND]);
+        assert_eq!(it.world.call(SECOND, |node| Ok(node.is_caught_up())), Ok(false), "{stage:?}");
+    }
+}
+
+#[test]
 fn moving_partitions_to_the_cell_that_has_them_withdraws_a_move() {
     let mut it = Service::new();
     it.move_to(it.to);

@@ -104,3 +104,16 @@ fn what_a_crash_leaves_unwritten_before_later_records_is_never_a_loss() {
     let (depot, _) = start(dir.path()).unwrap();
     assert!(!has(&depot, ONE, 100) && has(&depot, OTHER, 39));
 }
+
+#[test]
+fn a_scrub_finds_rot_that_nothing_reads_and_drops_nothing() {
+    let dir = tempdir_in_memory();
+    let (depot, _) = start(dir.path()).unwrap();
+    commit(&depot, ONE, 1, 100_000).and_then(|()| commit(&depot, OTHER, 1, 100_000)).unwrap();
+    let scrub = || Vec::from_iter((0..20).flat_map(|_| depot.scrub().unwrap()));
+    assert_eq!(scrub(), []);
+    flip_bit(&last_segment(dir.path()), 8 * 150_000);
+    let found = scrub();
+    assert!(!found.is_empty() && found.iter().all(|it| *it == Bin::Mailbox(OTHER)), "{found:?}");
+    assert_eq!(depot.mailbox_count(), Ok(2));
+}

@@ -218,6 +218,7 @@ impl Mailbox {
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
+        relay.twins.iter().try_for_each(|twins| twins.write_offs.note(self.id, rows))?;
         self.effects.seal_words(journal, relay);
         // The summary may have notes, which go with any other change.
         journal.dirty |= rows.dirty == Dirty::Yes;

@@ -2,13 +2,13 @@
 //!
 //! Each change waits for a round, as goods do. A lone relay keeps the same things in `refill.rs`.
 
-use super::{Caller, Mailbox};
+use super::{Caller, Mailbox, Replica};
 use crate::journal::Journal;
 use crate::layout::Site;
 use crate::relay::Mailboxes;
 use crate::relay::absence::Listing;
 use crate::relay::inbox::Prompt;
-use crate::relay::slip::{Author, Listed, Slip, is_recent};
+use crate::relay::slip::{Author, Counts, Listed, Slip, is_recent};
 use crate::rows::Rows;
 use crate::sync::Access;
 use crate::wire::{DeviceUse, Gap, Message, OpenGaps, Stamp, Witness};
@@ -35,14 +35,20 @@ impl<'a> InCell<'a> {
         self.relay.membership().map_or(0, |it| it.layout.generation_of(&id.0))
     }
 
+    fn write_offs_of(self, id: JournalId) -> Counts {
+        self.relay.twins.as_ref().map(|it| it.write_offs.of(id)).unwrap_or_default()
+    }
+
     fn found_new(self, id: JournalId, slip: &mut Slip) {
+        slip.gaps.outdate(self.write_offs_of(id));
         slip.gaps.found(self.generation_of(id));
     }
 
-    /// The slip under the present layout. A new generation opens its gap without a write.
+    /// The slip under the present layout. A new generation or a write-off opens its gap without a write.
     pub(super) fn slip(self, id: JournalId, rows: &mut Rows) -> Result<Slip> {
         let mut slip = Slip::load(rows)?;
         slip.gaps.enter(self.generation_of(id));
+        slip.gaps.heed(self.write_offs_of(id));
         Ok(slip)
     }
 
@@ -222,6 +228,46 @@ impl Mailbox {
         self.obey_slip((journal, rows), cell, (&before, &slip))?;
         self.follow_bans((journal, rows), cell)?;
         Slip::load(rows)
+    }
+
+    /// Stores the write-offs of its partition in the slip. Call it when goods cross, since the twin may know of none.
+    pub(in crate::relay) fn heed_write_offs(
+        &mut self,
+        replica: &mut Replica,
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<()> {
+        let Some(cell) = InCell::of(relay, now) else { return Ok(()) };
+        self.store_gaps(replica, cell, cell.write_offs_of(self.id))
+    }
+
+    /// Gives a placard these `gaps`.
+    pub(in crate::relay) fn store_placard(
+        &mut self,
+        relay: &Mailboxes,
+        gaps: Counts,
+        now: Time,
+    ) -> Result<()> {
+        let Some(cell) = InCell::of(relay, now) else { return Ok(()) };
+        let store = |it: &mut Self, replica: &mut Replica| it.store_gaps(replica, cell, gaps);
+        // One that was damaged is empty by the second try.
+        if self.look(relay, now, store)?.is_none() {
+            self.look(relay, now, store)?;
+        }
+        self.save_or_forget(relay, now)
+    }
+
+    fn store_gaps(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        cell: InCell,
+        gaps: Counts,
+    ) -> Result<()> {
+        if gaps == Counts::default() {
+            return Ok(());
+        }
+        let mut slip = Slip::default();
+        slip.gaps.heed(gaps);
+        self.merge_slip((journal, rows), cell, slip).map(drop)
     }
 
     /// Runs `work`, which may merge slips, and tells the listeners if that changes what they were told.

@@ -246,6 +246,7 @@ impl Mailbox {
         let fate = self.look(relay, now, |mailbox, replica| {
             let digest = replica.twin_digest()?;
             mailbox.effects.is_from_twin = true;
+            mailbox.heed_write_offs(replica, (relay, now))?;
             let Replica { journal, rows, .. } = replica;
             let fate = mailbox.telling_of_slip(rows, cell, |mailbox, rows| {
                 let ours = mailbox.merge_slip((journal, rows), cell, slip.ahead_of_goods())?;
@@ -337,12 +338,12 @@ impl Mailbox {
             return Ok(Fate::Taken);
         }
         let before = Before::of(journal, rows)?;
-        let (messages, is_unknown) = read_goods(goods.messages);
+        let (mut messages, mut is_short) = read_goods(goods.messages);
         // A full disk has room only for what may free some: agreements and deletes.
         let needs_room =
             |it: &Message| before.chain == 0 || it.run().is_some_and(|it| !it.log.is_spare());
-        if relay.is_disk_full() && messages.iter().any(needs_room) {
-            return Ok(Fate::Dropped);
+        if relay.is_disk_full() {
+            is_short |= messages.extract_if(.., |it| needs_room(it)).count() > 0;
         }
         let arrival = Arrival::of(journal, rows, &messages)?;
         let taken = take_from_twin((journal, rows), relay.quota(), messages)?;
@@ -356,7 +357,7 @@ impl Mailbox {
         }
         self.follow_news((journal, rows), before, (relay, None), now)?;
         Ok(match taken.has_missed {
-            _ if is_unknown => Fate::Dropped,
+            _ if is_short => Fate::Dropped,
             true => Fate::Early,
             false => Fate::Taken,
         })

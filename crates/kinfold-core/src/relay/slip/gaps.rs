@@ -53,6 +53,25 @@ impl Filling {
         self.reach(Openings { generation, ..self.opened });
     }
 
+    /// Takes the `write_offs` of its partition into account.
+    pub fn heed(&mut self, write_offs: Counts) {
+        self.reach(Openings { counts: write_offs, ..self.opened });
+        self.lost = self.lost.join(write_offs);
+    }
+
+    /// The last losses that it knows of.
+    pub fn losses(&self) -> Counts {
+        self.lost
+    }
+
+    /// Notes that the journal is newer than these `write_offs`. With gaps of its own it is not new.
+    pub fn outdate(&mut self, write_offs: Counts) {
+        if self.opened.counts == write_offs {
+            let filled = Openings { generation: 0, counts: write_offs };
+            self.merge(Self { opened: filled, filled, ..Self::default() });
+        }
+    }
+
     /// Notes that the journal is new in this `generation`, so that it has lost nothing in an earlier one.
     pub fn found(&mut self, generation: u64) {
         let opened = Openings { generation, counts: Counts::default() };

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::age::is_recent;
 use self::breaks::Breaks;
 pub(super) use self::breaks::Spell;
-pub(super) use self::counts::Author;
+pub(super) use self::counts::{Author, Counts};
 use self::gaps::Filling;
 pub(super) use self::gaps::Openings;
 use self::lapse::Lapse;

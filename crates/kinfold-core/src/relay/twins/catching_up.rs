@@ -71,9 +71,9 @@ impl Tour {
         waiting + usize::from(is_amid || !self.due.is_empty() || !self.awaited.is_empty())
     }
 
-    /// Notes that a mailbox which it awaits will not be pulled.
-    pub fn leave_out(&mut self, id: JournalId) {
-        self.awaited.remove(&id);
+    /// Call it when a pull is cancelled.
+    pub fn pull_again(&mut self, id: JournalId) {
+        self.due.extend(self.awaited.take(&id));
     }
 
     fn next(&mut self) -> Option<Next> {
@@ -193,7 +193,8 @@ impl TwinLink {
         self.with_tour(number, |tour| {
             tour.source = Some(tour.source.map_or(certainty, |it| it.min(certainty)));
             tour.spans.extend(spans);
-            (tour.due, tour.asked) = (due, None);
+            tour.due.extend(due);
+            tour.asked = None;
         });
         Ok(())
     }

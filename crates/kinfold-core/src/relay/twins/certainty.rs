@@ -14,9 +14,9 @@ use super::{Site, State, TwinEnd, TwinLane, Twins};
 use crate::ids::{decode, encode};
 use crate::layout::Partition;
 use crate::limits::TWIN_DAMAGED_MAX;
-use crate::relay::alone::Alone;
-use crate::relay::stake::{Outcome, Stake, Tick};
-use crate::relay::{Mailboxes, lock};
+use crate::relay::alone::{Alone, NOBODY};
+use crate::relay::stake::{Stake, Tick};
+use crate::relay::{Bin, Mailboxes, lock};
 use crate::{Hash, JournalId, Result, Time};
 
 /// What a relay of a cell knows of its own disk, or of one mailbox on it. The least comes first.
@@ -56,11 +56,13 @@ struct Founding {
     met: [Option<u64>; Site::ALL.len()],
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Damage {
     noted_at: Tick,
     /// The round that is to refill it.
     refill: Option<Arc<Stake>>,
+    /// Whether twins have ended that round, even if it may confirm nothing.
+    has_ended: bool,
 }
 
 /// What a disk keeps of its certainty. Without one, it is new.
@@ -107,6 +109,12 @@ impl Disk {
         if self.damaged.contains_key(&id) { Certainty::Damaged } else { self.certainty }
     }
 
+    pub fn note_round_ended(&mut self, id: JournalId, stake: &Arc<Stake>) {
+        if let Some(damage) = self.damaged.get_mut(&id) {
+            damage.has_ended |= damage.refill.as_ref().is_some_and(|it| Arc::ptr_eq(it, stake));
+        }
+    }
+
     pub fn become_sure(&mut self) {
         (self.certainty, self.founding.own) = (Certainty::Sure, None);
     }
@@ -145,7 +153,7 @@ impl State {
         if self.disk.damaged.len() >= TWIN_DAMAGED_MAX {
             return self.start_again(Certainty::New, noted_at);
         }
-        self.disk.damaged.insert(id, Damage { noted_at, refill: None });
+        self.disk.damaged.insert(id, Damage { noted_at, ..Damage::default() });
         self.fail_rounds_of(id);
     }
 
@@ -246,30 +254,48 @@ impl Mailboxes {
         }
     }
 
+    /// Looks for rot, for as long as two sound copies could mend it.
+    pub(super) fn scrub(&self, twins: &Twins, now: Time) -> Result<()> {
+        let is_any_short = || twins.state().twins.values().any(|it| it.report.is_short);
+        // A disk with no room could not take the mailbox again, or may lack part of it.
+        if !self.are_all_three_sure() || twins.depot.is_short() || is_any_short() {
+            return Ok(());
+        }
+        for bin in self.commits.watch(twins.depot.scrub().map_err(Into::into))? {
+            match bin {
+                Bin::Mailbox(id) => self.locked(id, |it| it.forget_damaged(self, now))?,
+                Bin::Seats(phone) => {
+                    self.commits.watch(twins.depot.forget_phone(phone).map_err(Into::into))?;
+                    // So that it is written again.
+                    (phone == NOBODY).then(|| twins.state().saved_note = None);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Begins a round for each damaged mailbox. If that cannot have brought back all, the guardians must.
     pub(super) fn refill_damaged(&self, twins: &Twins, now: Time) -> Result<()> {
         let state = self.reviewed_state(twins);
-        let damaged = state.disk.damaged.iter();
-        let damaged = Vec::from_iter(damaged.map(|(id, it)| (*id, it.noted_at, it.refill.clone())));
+        let is_due = |it: &Damage| it.refill.as_ref().is_none_or(|it| it.outcome().is_some());
+        let due = state.disk.damaged.iter().filter(|(_, it)| is_due(it));
+        let due = Vec::from_iter(due.map(|(id, it)| (*id, it.clone())));
         drop(state);
-        for (id, noted_at, refill) in damaged {
-            let refill = match refill.as_ref().map(|stake| (stake.outcome(), stake.is_doubted())) {
-                Some((None, _)) => continue,
-                Some((Some(Outcome::Kept), is_doubted)) => {
-                    if is_doubted {
-                        self.locked(id, |mailbox| mailbox.open_lost_gap(self, now))?;
-                    }
-                    None
+        for (id, Damage { noted_at, refill, has_ended }) in due {
+            if !has_ended {
+                self.locked(id, |mailbox| mailbox.read_again(self, now))?;
+            } else if refill.is_some_and(|stake| stake.is_doubted()) {
+                self.locked(id, |mailbox| mailbox.open_lost_gap(self, now))?;
+            }
+            let mut state = twins.state();
+            if state.disk.damaged.get(&id).is_some_and(|it| it.noted_at == noted_at) {
+                state.disk.damaged.remove(&id);
+                if !has_ended {
+                    let refill = Some(state.rounds.join(id));
+                    state.disk.damaged.insert(id, Damage { noted_at, refill, has_ended });
+                    drop(state);
+                    self.urge_round();
                 }
-                _ => {
-                    self.locked(id, |mailbox| mailbox.read_again(self, now))?;
-                    self.join_round(id)
-                }
-            };
-            let damaged = &mut twins.state().disk.damaged;
-            if damaged.get(&id).is_some_and(|it| it.noted_at == noted_at) {
-                damaged.remove(&id);
-                damaged.extend(refill.map(|it| (id, Damage { noted_at, refill: Some(it) })));
             }
         }
         self.save_disk_note(twins)

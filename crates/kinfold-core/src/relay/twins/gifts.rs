@@ -123,6 +123,10 @@ impl TwinLink {
         let (mut messages, mut slip) = (Vec::new(), Vec::new());
         let certainty = self.relay.certainty_of(id);
         let write = |it: &mut Mailbox, replica: &mut Replica| {
+            if matches!(gift, Gift::Wanted(want) if want.chain.max(replica.journal.root.chain) > 0)
+            {
+                it.heed_write_offs(replica, (&self.relay, now))?;
+            }
             slip = Slip::bytes(&mut replica.rows)?;
             gift.write_page((it.life(), certainty), replica, self.lane, &mut messages)
         };

@@ -252,6 +252,7 @@ impl TwinLink {
             (TwinMessage::Level, TwinLane::Rounds) => self.on_level(now),
             (TwinMessage::Filled(filler), TwinLane::Rounds) => self.on_filled(filler),
             (TwinMessage::Look { tour, span, has_changed }, TwinLane::Bulk) => {
+                self.relay.store_write_offs(now)?;
                 self.on_look(tour, span, has_changed)?
             }
             (TwinMessage::Seen { tour, certainty, contents }, TwinLane::Bulk) => {

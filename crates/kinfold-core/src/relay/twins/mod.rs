@@ -8,6 +8,7 @@
 //! | `spells.rs` | For how long each of the three has been in reach |
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
 //! | `new_disks.rs` | How a disk stops being new if a twin restarts before it is filled |
+//! | `write_offs.rs` | The gaps of whole partitions, which that leaves |
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
 //! | `link.rs`, `wire.rs`, `reach.rs`, `pace.rs` | One connection, what crosses it, and which twins are in reach and in time |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
@@ -43,6 +44,7 @@ mod spells;
 #[cfg(test)]
 mod tests;
 mod wire;
+mod write_offs;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -97,6 +99,7 @@ pub(super) struct Twins {
     /// It changes only under the lock of the [`State`], and only in its layout.
     membership: RwLock<Membership>,
     pub depot: Alone,
+    pub write_offs: write_offs::WriteOffs,
     state: Mutex<State>,
     /// Held by the thread that writes the disk's note.
     saving_note: Mutex<()>,
@@ -178,7 +181,10 @@ impl Twins {
     pub fn new(membership: Membership, depot: Alone) -> Self {
         let twins = membership.site.others().map(|site| (site, Twin::default())).into();
         let saved_note = certainty::Note::load(&depot);
-        let disk = certainty::Disk::new(saved_note.as_ref());
+        let write_offs = write_offs::WriteOffs::default();
+        // A disk that may hide a write-off counts as new.
+        let has_all = write_offs.load(&depot).is_ok();
+        let disk = certainty::Disk::new(saved_note.as_ref().filter(|_| has_all));
         let mut state = State { twins, disk, saved_note, ..State::default() };
         state.moves.arrived = state.saved_arrival();
         state.enter(&membership);
@@ -189,6 +195,7 @@ impl Twins {
         Self {
             membership,
             depot,
+            write_offs,
             state,
             saving_note,
             has_changed,
@@ -241,7 +248,7 @@ impl Twin {
     fn forget_mailbox(&mut self, id: JournalId) {
         self.pulls.remove(&id);
         self.fills.remove(&id);
-        self.catching_up.tour.iter_mut().for_each(|tour| tour.leave_out(id));
+        self.catching_up.tour.iter_mut().for_each(|tour| tour.pull_again(id));
         for replies in [&mut self.unsynced, &mut self.syncing] {
             replies.retain(|holds| holds.id != id);
         }
@@ -286,8 +293,10 @@ impl Mailboxes {
             self.locked(id, |mailbox| mailbox.have_all_compare());
         }
         self.write_off(twins, now)?;
+        self.store_write_offs(now)?;
         self.share_admissions(now)?;
         self.drop_foreign(twins, now)?;
+        self.scrub(twins, now)?;
         self.refill_damaged(twins, now)
     }
 

@@ -78,6 +78,9 @@ impl Mailboxes {
         let (write_off, restarted_at) = (state.write_off(), state.restarted_at);
         drop(state);
         let Some(WriteOff { mut last }) = write_off else { return Ok(()) };
+        if last.is_none() {
+            self.write_off_partitions(twins, now)?;
+        }
         for _ in 0..TWIN_WRITE_OFF_MAILBOXES {
             last = self.next_journal(last)?;
             let Some(id) = last else { break };

@@ -83,6 +83,11 @@ impl Rounds {
         self.begun
     }
 
+    /// The mailbox's stake in the next round.
+    pub fn join(&mut self, id: JournalId) -> Arc<Stake> {
+        self.next.entry(id).or_default().clone()
+    }
+
     pub fn note_end_of_newness(&mut self) {
         self.new_until = self.begun;
     }
@@ -208,7 +213,10 @@ impl State {
                 stake.doubt();
                 self.counts.doubted_rounds += 1;
             }
-            settled.join(stake.settle(Outcome::Kept));
+            let needed = self.moves.needed_certainty(id);
+            let confirms = needed.is_some_and(|it| self.disk.certainty_of(id) >= it);
+            self.disk.note_round_ended(id, &stake);
+            settled.join(stake.settle(if confirms { Outcome::Kept } else { Outcome::Unknown }));
         }
         settled
     }
@@ -221,7 +229,9 @@ impl State {
         let own = self.disk.certainty_of(id);
         let progress = |site| open.twins.get(site).copied().unwrap_or_default();
         let twins = || self.twins.iter().map(|(site, twin)| (twin, progress(site)));
-        let needed = self.moves.needed_certainty(id)?;
+        // A damaged mailbox is refilled even where the layout lets no round confirm.
+        let needed =
+            if own == Certainty::Damaged { own } else { self.moves.needed_certainty(id)? };
         twins()
             .find(|(_, it)| it.given.min(it.taken) >= round && it.certainty.min(own) >= needed)?;
         let is_good_pair = |(twin, it): (&Twin, Progress)| match own.min(it.certainty) {
@@ -245,7 +255,7 @@ impl State {
 impl Mailboxes {
     /// The mailbox's stake in the next round, if this relay is one of a cell. It needs no lock.
     pub(in crate::relay) fn join_round(&self, id: JournalId) -> Option<Arc<Stake>> {
-        let stake = self.twins.as_ref()?.state().rounds.next.entry(id).or_default().clone();
+        let stake = self.twins.as_ref()?.state().rounds.join(id);
         self.urge_round();
         Some(stake)
     }

@@ -31,6 +31,7 @@ mod opening;
 mod purge;
 mod replay;
 mod reserve;
+mod scrub;
 mod segments;
 mod shelf;
 mod snapshot;
@@ -68,6 +69,7 @@ pub struct FileDepot {
     shared: Arc<Shared>,
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
+    scrub: Mutex<scrub::Scrub>,
     stint: OnceLock<Stint>,
     /// Whether its opening has stepped over what may have been a record.
     has_skipped: bool,
@@ -151,6 +153,7 @@ impl FileDepot {
         Ok(Self {
             shared: Arc::new(shared),
             saved: Mutex::new(saved),
+            scrub: scrub::Scrub::new().into(),
             stint: OnceLock::new(),
             has_skipped,
             has_gone_back,
@@ -198,6 +201,10 @@ impl Depot for FileDepot {
         self.shared.clean_and_sync(&mut self.saved.lock())?;
         self.headroom.look(self.shared.log.folder.path(), self.held_bytes());
         Ok(())
+    }
+
+    fn scrub(&self) -> Result<Vec<Bin>, DiskError> {
+        self.scrub.lock().step(&self.shared)
     }
 
     fn purge(&self) -> Result<(), DiskError> {

@@ -41,7 +41,7 @@ impl Trio {
     }
 
     /// As when a read of the mailbox fails its checksum.
-    fn damage(&mut self, site: Site, people: &People) {
+    pub(super) fn damage(&mut self, site: Site, people: &People) {
         let now = self.now();
         let read = |_: &mut _, _: &mut _| Err::<(), _>(crate::rows::missing());
         assert_eq!(self.relay(site).mailboxes().look_into(people.id, now, read), Ok(None));
@@ -356,4 +356,19 @@ fn a_crash_does_not_make_a_relay_forget_that_it_has_dropped_a_damaged_mailbox() 
     trio.run(OUT_MS);
     let phone = trio.fetch(C, &people);
     assert!(trio.is_doubted(phone) || trio.was_shown(phone, &people, head));
+}
+
+/// All three disks are then as they would be had that save never come. Only a phone can know better.
+#[test]
+#[should_panic = "it has gone unnoticed"]
+fn known_issue_a_save_is_missed_though_both_disks_that_had_it_come_back_old() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let old = trio.disks[1].snapshot();
+    let head = trio.save_that_only_b_has(&people);
+    trio.kill(B);
+    trio.disks[1].restore_data(&old);
+    [A, B].into_iter().for_each(|site| trio.start(site));
+    trio.run(OUT_MS);
+    assert!(trio.holds(C, &people, head) || trio.doubts(C, &people), "it has gone unnoticed");
 }

@@ -280,10 +280,9 @@ fn a_full_twin_drops_facts_only_on_commits_that_prove_the_end() {
     assert_eq!(trio.synced_copies(&people, head), 0);
 }
 
-#[test]
-fn a_fork_without_its_body_goes_from_all_twins_and_lets_the_released_side_in() {
-    let people = People::new(1);
-    let mut trio = Trio::with(&people);
+/// A cell that has started afresh while C was down. Returns the head that has gone, and the released side with its head.
+fn started_afresh(people: &People) -> (Trio, Head, [Message; 2], Head) {
+    let mut trio = Trio::with(people);
     let (trunk, fork) = people.run(0, None, &[], &[1]);
     let [(released, head), (rival, rivals_head)] =
         [2, 3].map(|it| people.run(0, Some(fork), &[], &[it]));
@@ -292,18 +291,37 @@ fn a_fork_without_its_body_goes_from_all_twins_and_lets_the_released_side_in() {
     };
     let logs = vec![(head, vec![Span { first: head.seq, count: 1 }])];
     let compaction = Change::Compact(Compaction { terms: Compaction::UNASKED, logs });
-    trio.commit_all(&people, [compaction, Change::ReleaseAll(vec![1])]);
-    assert!(trio.upload(A, &people, [Message::Run(trunk.clone()), strip(&rival)]));
-    assert_eq!(trio.synced_copies(&people, rivals_head), 3);
+    trio.commit_all(people, [compaction, Change::ReleaseAll(vec![1])]);
+    assert!(trio.upload(A, people, [Message::Run(trunk.clone()), strip(&rival)]));
+    assert_eq!(trio.synced_copies(people, rivals_head), 3);
 
     trio.kill(C);
-    assert!(!trio.upload(A, &people, [strip(&released)]));
+    assert!(!trio.upload(A, people, [strip(&released)]));
+    (trio, rivals_head, [Message::Run(trunk), strip(&released)], head)
+}
+
+#[test]
+fn a_relay_that_drops_goods_amid_catching_up_is_sure_only_with_those_that_came_after() {
+    let people = People::new(1);
+    let (mut trio, _, goods, head) = started_afresh(&people);
+    assert!(trio.upload(B, &people, goods));
+    trio.start(C);
+    while trio.figures(C).certainty != Sure {
+        trio.run(1);
+    }
+    assert!(trio.holds(C, &people, head));
+}
+
+#[test]
+fn a_fork_without_its_body_goes_from_all_twins_and_lets_the_released_side_in() {
+    let people = People::new(1);
+    let (mut trio, rivals_head, goods, head) = started_afresh(&people);
     trio.start(C);
     trio.run(2_000);
     assert_eq!(trio.synced_copies(&people, rivals_head), 0);
     assert_eq!(Site::ALL.map(|site| trio.gap_at(site, &people)), [Some(Gap::Lost); 3]);
 
-    assert!(trio.upload(B, &people, [Message::Run(trunk), strip(&released)]));
+    assert!(trio.upload(B, &people, goods));
     assert_eq!(trio.synced_copies(&people, head), 3);
     (0..3).for_each(|index| trio.witness(C, &people, index, Vec::new()));
     assert_eq!(trio.gap_at(A, &people), None);

@@ -9,6 +9,7 @@ mod drops;
 mod floods;
 mod imports;
 mod lapses;
+mod mending;
 mod new_disks;
 mod objects;
 mod overload;
@@ -16,6 +17,7 @@ mod removals;
 mod rounds;
 mod slips;
 mod wholeness;
+mod write_offs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

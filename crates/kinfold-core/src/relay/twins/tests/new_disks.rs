@@ -17,7 +17,7 @@ impl Trio {
         (trio, head)
     }
 
-    fn gaps_everywhere(&mut self, people: &People) -> [Option<Gap>; 3] {
+    pub(super) fn gaps_everywhere(&mut self, people: &People) -> [Option<Gap>; 3] {
         Site::ALL.map(|site| self.gap_at(site, people))
     }
 }

@@ -6,10 +6,23 @@ import machines  # noqa: F401
 import glob
 import os
 import sys
-import time
 
-from cell import GUARDIANS, becomes, becomes_whole, change, init, save, start, summary
+from cell import GUARDIANS, becomes, becomes_whole, change, init, log, running, save, start, summary
 from links import CONTROL, D, each, found, need, phones, run, wake
+
+
+def await_reading():
+    """Until b0 has read three times all that it holds, and has logged nothing meanwhile."""
+    held_bytes = sum(map(os.path.getsize, glob.glob(f"{D}/b0/data/mailboxes/log-*")))
+    read_bytes_at: dict[str, int] = {}
+
+    def has_read():
+        with open(f"/proc/{running['b0'].pid}/io") as file:
+            read_bytes = int(file.readline().split()[1])
+        return read_bytes - read_bytes_at.setdefault(log("b0"), read_bytes) > 3 * held_bytes
+
+    becomes(has_read, 30)
+
 
 start(*init())
 need(becomes_whole(), summary())
@@ -24,14 +37,14 @@ for turn in range(12):
     )
 need(becomes_whole(), summary())
 
-time.sleep(5)  # Damage to what has only just been written is often noticed.
+await_reading()  # Damage to what has only just been written is often noticed.
 logs = sorted(glob.glob(f"{D}/b0/data/mailboxes/log-*"))
 need(len(logs) > 2, logs)
 with open(logs[1], "r+b") as file:
     for at in () if CONTROL else range(20_000, 1_000_000, 40_000):
         byte = os.pread(file.fileno(), 1, at)
         os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at)
-time.sleep(15)  # The sweep passes each mailbox ten times.
+await_reading()
 need(becomes_whole(60), summary())
 
 change(["a0", "b0", "c0x"])
