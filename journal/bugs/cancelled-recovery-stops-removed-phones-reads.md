@@ -1,0 +1,15 @@
+# A removed phone that cancels its recovery, or loses two, stays `invited` and reads nothing
+
+Open. **Found by** the tester of the fixes to values and recoveries (a model). The case of this name shows it, also on 1f96463d.
+
+**Trigger.** Plain use. A removed tablet holds a save that only it has. It asks to recover, and then runs `operations cancel`. A guardian change later makes sure that the request can never win. The same follows with no cancel, if it asks with an old link, then with a fresh one before it syncs, and that request loses too.
+
+**Expected.** It is `removed` again, and reads and exports, as it does without the cancel.
+
+**Came.** The operation is `refused`, and the phone is `invited` for good. `get` and `export` say "waiting for a seat". Low: `export-stale` still works, though no message names it.
+
+**Cause.** Only `refuse_request` (`owner/operations/recovery.rs`) takes back `ready`, and only for an open operation. A cancelled or replaced request's key stays `unseated` even after its generation has ended. The journal's "Cost" has the phase after two requests, but not that reads stop, nor the cancel.
+
+**Repeats** every time. The control does not cancel.
+
+**Cure to try.** Keep the generation with a request's key, and give the key up when that generation ends, whatever became of the operation.
