@@ -8,4 +8,4 @@
 
 **Fix.** A new relay is `Unlinked` in every stage unless it has links to two former relays. A move that is late in leaving then goes back to copying.
 
-**Test.** The case of this name.
+**Tests.** `a_new_relay_is_unlinked_until_it_reaches_two_former_ones`, and the case of this name.

@@ -10,4 +10,4 @@
 | `old-operator-layout-blames-sound-relay`, and a wrong `own.key` was left behind. | `init` made a key for each name that its own layout lacked. | It first asks the relays, and goes by their layout if that has the name. |
 | `reordered-sites-refused-without-cause` | A site's place in the list counted. | `init` keeps the last layout's order. |
 
-**Tests.** `init_makes_no_key_for_a_relay_that_only_its_own_layout_lacks`, `the_order_of_the_sites_does_not_count`, and the cases.
+**Tests.** `a_command_that_never_ends_runs_out_of_time`, `init_makes_no_key_for_a_relay_that_only_its_own_layout_lacks`, `the_order_of_the_sites_does_not_count`, and the cases.

@@ -364,6 +364,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_command_that_never_ends_runs_out_of_time() {
+        let words = ["kinfold", "--timeout=1s", "service", "status", "--config=none"];
+        let waits = |_: &Globals| loop {
+            std::thread::park()
+        };
+        let failure = Arguments::parse_from(words).globals.in_time(waits).err().unwrap();
+        assert_eq!(failure.kind, Kind::Busy);
+    }
+
+    #[test]
     fn no_two_options_clash() {
         Arguments::command().debug_assert();
     }

@@ -409,6 +409,9 @@ pub const TWIN_PLACES_MAX: usize = 1024;
 pub const TWIN_DISKS_MET_MAX: usize = 256;
 /// A batch of a backup's entries takes no more once it has this much. With its last page it fits a twin's frame.
 pub const BACKUP_BATCH_BYTES_FULL: usize = 512 << 10;
+/// The versions of the list of relays that a relay of a cell keeps. After a restart, a mailbox that has slept through
+/// more is out of date.
+pub const RELAY_LISTS_KEPT_MAX: usize = 64;
 /// The mailboxes that one request of a backup or a restore may put in a round. A longer one is refused.
 pub const BACKUP_MAILBOXES_MAX: usize = 256;
 /// The push records that a relay reads or takes at a time.

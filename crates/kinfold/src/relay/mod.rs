@@ -7,6 +7,7 @@ mod front;
 mod guest;
 mod hauls;
 mod leaving;
+mod lists;
 mod metrics;
 mod options;
 mod push;

@@ -61,6 +61,8 @@ pub(super) struct Look {
     pub notes: Vec<Note>,
     /// When the phone was last heard, by those.
     pub heard_ms: Option<u64>,
+    /// Whether the phone has removed its token, and that may be noted even where there is none.
+    pub removes_token: bool,
     pub push: Option<PhonePush>,
     next: Option<Next>,
     answer: Answer,
@@ -213,7 +215,15 @@ impl Plan {
     pub fn begin_look(&mut self, phone: PeerKey) -> Look {
         let mut notes = self.held.remove(&phone).unwrap_or_default();
         let heard_ms = notes.iter_mut().filter_map(Note::hear).max().map(|it| self.dated(it));
-        Look { phone, notes, heard_ms, push: None, next: None, answer: Answer::None }
+        Look {
+            phone,
+            notes,
+            heard_ms,
+            removes_token: false,
+            push: None,
+            next: None,
+            answer: Answer::None,
+        }
     }
 
     /// Returns the record to store too.
@@ -282,6 +292,10 @@ impl Plan {
                 Event::Change(change) => record.change(change, self.dated(*at_ms), &self.pace),
                 Event::Register(new, inbox, _) => {
                     let is_member = is_vouched || inbox.upgrade().is_some_and(|it| it.is_member());
+                    look.removes_token = new.token.is_none()
+                        && (is_member
+                            || record.registered.is_some()
+                            || self.admit_stranger(*at_ms));
                     look.answer = match self.register(record, new, is_member, *at_ms) {
                         Err(PushRefusal::NoRoom) if now_ms < at_ms + vouching_ms => {
                             Answer::PutOff(at_ms + vouching_ms)
@@ -309,17 +323,20 @@ impl Plan {
             checked
                 .and_then(|()| self.ways.check(token))
                 .inspect_err(|_| record.registered = None)?;
-            if !is_member && record.registered.is_none() {
-                let spent_ms = self.strangers_ms.max(at_ms) + STRANGER_MS;
-                if !self.takes_strangers || spent_ms > at_ms + STRANGERS_AT_ONCE * STRANGER_MS {
-                    return Err(PushRefusal::NoRoom);
-                }
-                self.strangers_ms = spent_ms;
+            if !is_member && record.registered.is_none() && !self.admit_stranger(at_ms) {
+                return Err(PushRefusal::NoRoom);
             }
         }
         let kept =
             Registration { serial: new.serial.under(self.ways.list()), token: new.token.clone() };
         record.register(&kept, is_member, self.dated(at_ms))
+    }
+
+    /// Whether one more phone that is in no journal may have a record.
+    fn admit_stranger(&mut self, at_ms: u64) -> bool {
+        let spent_ms = self.strangers_ms.max(at_ms) + STRANGER_MS;
+        let has_room = self.takes_strangers && spent_ms <= at_ms + STRANGERS_AT_ONCE * STRANGER_MS;
+        has_room.then(|| self.strangers_ms = spent_ms).is_some()
     }
 
     /// Takes back a look whose record was not stored, and makes it again at `again_ms`.

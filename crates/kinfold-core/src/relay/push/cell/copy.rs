@@ -50,14 +50,17 @@ impl Copy {
     pub fn written(
         &self,
         record: Record,
-        sets_token: bool,
+        (sets_token, removes_token): (bool, bool),
         heard_ms: Option<u64>,
         now_ms: u64,
     ) -> Self {
-        if record.bytes() == self.record.bytes() {
+        // A restore or an import may yet bring the token that was removed.
+        let is_first_removal = removes_token && self.token_ms == 0;
+        if record.bytes() == self.record.bytes() && !is_first_removal {
             return self.clone();
         }
-        let is_new_token = sets_token && record.registered != self.record.registered;
+        let is_new_token =
+            is_first_removal || (sets_token && record.registered != self.record.registered);
         Self {
             number: self.number.saturating_add(1),
             written_ms: now_ms,
@@ -115,4 +118,14 @@ fn a_stored_copy_of_the_second_format_is_read() {
     let record = Record { quiet_ms: 7, planner: 8, ..Record::default() };
     let copy = Copy { number: 3, written_ms: 4, token_ms: 5, heard_ms: 6, record };
     assert_eq!(Copy::read(&[2, 3, 4, 5, 6, 0, 0, 0, 0, 0, 0, 0, 7, 8]), copy);
+}
+
+#[test]
+fn a_removal_outlasts_a_token_that_is_joined_in_later() {
+    use crate::wire::{Registration, Serial};
+    let (mut record, token) = (Record::default(), crate::PushToken::Fcm { token: "old".into() });
+    record.register(&Registration { serial: Serial(1), token: Some(token) }, true, 5).unwrap();
+    let backup = Copy { number: 9, ..Copy::default().written(record, (true, false), None, 5) };
+    let removed = Copy::default().written(Record::default(), (true, true), None, 6);
+    assert!(removed.join(&backup).record.registered.is_none());
 }

@@ -119,7 +119,7 @@ impl Turn<'_> {
         let (mut look, record) =
             self.plan.look(phone, found, occasion, turns, self.now.monotonic_ms);
         let sets_token = look.notes.iter().any(Note::may_set_token);
-        let to = from.written(record, sets_token, look.heard_ms, cell_ms);
+        let to = from.written(record, (sets_token, look.removes_token), look.heard_ms, cell_ms);
         let print = to.print();
         if to != from {
             *self.shelf.copy(phone)? = to.clone();

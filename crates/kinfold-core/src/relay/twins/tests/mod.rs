@@ -10,6 +10,7 @@ mod floods;
 mod imports;
 mod lapses;
 mod mending;
+mod moves;
 mod new_disks;
 mod objects;
 mod overload;

@@ -1,0 +1,29 @@
+//! What a relay of a move's new cell tells the command.
+
+use super::*;
+use crate::layout::{Move, Stage};
+use crate::{Arrival, Revision, TwinLink};
+
+#[test]
+fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
+    let mut plan = Plan::in_turn(2, (0..6).map(|it| (PeerKey([it; 32]), format!("host-{it}:1"))));
+    let partitions = vec!["7".to_owned().try_into().unwrap()];
+    plan.moving = Some(Move { number: 2, partitions, from: 0, to: 1, stage: Stage::Copying });
+    let layout = Layout::sign(2, plan, PeerKey([8; 32]), &SigningSecret::from_bytes([9; 32]));
+    let (layout, now) = (Arc::new(layout.unwrap()), Trio::new().now());
+    let relay = |cell, site| {
+        let depot = Box::new(StoreDepot::new(MemoryDisk::default().store()).unwrap());
+        let membership = Membership { layout: layout.clone(), cell, site };
+        Mailboxes::in_cell(depot, Limits::relay(), 1 << 20, 1, membership)
+    };
+    let (new, mut links) = (relay(1, A), Vec::new());
+    for site in [A, B] {
+        assert_eq!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Unlinked));
+        let link = |from, to| TwinLink::new(from, (to, TwinLane::Move, Revision::OWN), None, now);
+        let former = relay(0, site);
+        let (near, far) = (link(&new, site), link(&former, A));
+        near.receive(&far.take_frame().unwrap(), now).unwrap();
+        links.push(near);
+    }
+    assert!(matches!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Copying { .. })));
+}

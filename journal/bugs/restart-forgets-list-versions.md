@@ -1,0 +1,13 @@
+# A restart made a relay "skip" lists that it had been given
+
+**Found by** the tester of the operator's tools (a model), on the real programs.
+
+**How it showed.** After two further versions of the list and a rolling restart, every journal that had slept through both was out of date.
+
+**Cause.** The lists that a relay had seen were only in memory, and a slip notes one only when a phone asks.
+
+**Fix.** A relay of a cell keeps its last 64 lists in its data folder, and goes through them at its start.
+
+**Left.** A new disk or a new cell has only the present list, so such a journal is still out of date after a move or a replacement. That fails wakes, and loses nothing.
+
+**Tests.** `a_relay_keeps_the_newest_lists_of_its_operator`, and the case of this name.
