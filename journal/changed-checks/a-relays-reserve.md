@@ -15,3 +15,9 @@ These changed with [a share and a proof](../a-share-and-a-proof.md).
 | `a_lying_relay_or_guardian_or_a_thirteenth_source_can_stop_a_take_over` | It demanded that a lying relay stops one. `a_relay_that_lies_for_the_thief_stops_none` demands the opposite, and `taking_a_relays_word_for_a_proof_stops_a_take_over` plants the former rule. |
 | The model's honest relay | It proves a source's runs before it gives them. |
 | `snapshots::messages` | It has `Trace` and `Step` at its end. |
+
+**A second reading,** by the diff and by a model that did not write the change: as strict about the new rule, with three remarks.
+
+- The planted bound now fails the model at the take-over, where it failed at the recovery. So it no longer shows that the model notices the latter.
+- The model has no runs with tails, so `a_relay_that_lies_for_the_thief_stops_none` and `a_thief_and_a_bad_relay_cannot_block_a_recovery` show less than their names say. A new expected failure has that attack.
+- The guarantees have a new exception: beyond one share, a recovery waits for a relay later than 0.9.0.

@@ -9,3 +9,6 @@ The bug is [late-closing-drops-a-receipted-base](../bugs/late-closing-drops-a-re
 
 With the new check, seeds 0 to 199 of `liars` and `honest` pass, and 0 to 39 of nine other kinds.
 A product whose late closings leave out all facts of the removed devices fails 10 of the first 40 `honest` seeds.
+
+**A second reading,** by the diff and by a model that did not write the change: as it says. The limits, the seed and the condition for a fork that is ruled out are unchanged.
+That condition now holds more often, since another guardian's closing no longer names a fact by its position alone. It still takes a quorum of other guardians.

@@ -18,3 +18,6 @@ A trial now waits until its relay has condemned, spared or deleted an object, wh
 `repeated-import-bans-again` again syncs before any guardian wakes.
 `repeated-import-revives-mailbox` also demands that the tablet catches up in the end, and `late-relay-hands-thief-the-password` that the stolen device hears of its removal. Both used to pass if nothing synced at all.
 Two cases on pushes wait for the push, for as long as they used to sleep. `twins-keep-photo-in-one-site` waits until its cell is whole.
+
+**A second reading,** by the diff and by a model that did not write the change: as strict or stricter. No object may go earlier or stay longer, in counted days.
+`copied-cell-deletes-originals-objects` now also goes on if the copy has condemned an object, and then still demands that the original's is kept.

@@ -62,7 +62,7 @@ A model that wrote neither compared both with their forms before 20f0114a, and r
 
 ## No import vouches
 
-[The rule](../imports-vouch-for-nothing.md) ends the claims above. Nobody else has read these changes yet.
+[The rule](../imports-vouch-for-nothing.md) ends the claims above.
 
 | Was | Is |
 | --- | --- |
@@ -75,3 +75,8 @@ A model that wrote neither compared both with their forms before 20f0114a, and r
 | A stale backup is refused under a claim | `an_earlier_backup_that_is_given_as_final_makes_nothing_current` |
 | After each kill of an import, a wake succeeds exactly if the wait has ended | It fails until the third guardian's. |
 | `a_stored_backup_of_the_first_format_restores` demands a whole mailbox from an empty bucket | It demands that the mailbox is named, and the same facts and statements. |
+
+**A second reading,** by the diff and by a model that did not write the change: as the rows say, and as strict about the new rule. Both suites demand that exactly the third guardian ends the gap.
+`clean-import-fails-newcomers-sync` and `early-dial-outlasts-import` demand only that it ends, and leave the failures before that to the suites.
+The stored backup's test can no longer tell a missing page from its missing bucket by the reply, but still looks for each head.
+`old-relay-serves-after-its-import` demands that nothing is left behind, in place of the claim.

@@ -8,3 +8,9 @@
 | The planted bug `orphan-comes-back` | | The same line, which has moved to `values/ending.rs`. |
 | The hostile simulator's ledger | A put may be gone only if a save that stands held its first fact. | Or if that save's phone had shown its value as settled. A new seat repeats a put as another fact, so seed 88100032 of `edits` was failed wrongly. |
 | The hostile simulator's successor | A value that the former identity hides shows only if its key has an orphan. | The same for every key of the earlier kinds. A hot name of `renames` may instead have the orphan under a new name: a rename that is not firm has moved the value, and a firm write has followed its delete. |
+
+**A second reading,** by the diff and by a model that did not write the change: the two tests and the planted bug are as strict about the new rule. The other three rows allow more than they say.
+
+- The new model lets two faults pass, `ShowsBehindPending` and `HiddenBehindPending`, both behind another device's pending write. The former model, whose devices all had the photo, could not meet the first. CI tries all histories of four saves, where it had five.
+- The ledger takes a phone's last view, even one from before it was put back unawares. A save of that phone then excuses a put that it no longer held.
+- An orphan under any new name excuses both hot names, and not only the one that was renamed. Only `renames` has those keys, and what shows must still be firm.
