@@ -24,3 +24,5 @@ A start sees bytes that are no record, and bytes that are one. It needs to know 
 ## What it does not do
 
 The file is synced once a second. After a power loss, damage to the last second's records therefore passes for a torn write. With no sound file, only damage behind a sound header counts.
+
+The hostile simulator cannot show these faults, since its relays have no files. `tests/disk/faulty.rs` runs the real depot on a disk that fails each call in turn, and keeps the pages of a failed sync.

@@ -86,6 +86,12 @@ fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
 }
 
 #[test]
+fn they_hold_in_cells_whose_disks_fill_hang_or_are_all_emptied() {
+    let moves = ["twin_fills", "twin_slows", "cell_emptied"];
+    hold(Trials { kind: Kind::Disks, cells: true }, 2..8, &moves);
+}
+
+#[test]
 fn they_hold_in_cells_on_the_other_kinds_of_seed() {
     for kind in
         [Kind::Disks, Kind::Moves, Kind::Edits, Kind::Repairs, Kind::Snapshots, Kind::Releases]

@@ -45,6 +45,8 @@ pub struct RelayNode {
     waking: Option<(Arc<Waking>, Turns)>,
     /// The key of a replaced relay, if that is the one that phones dial it by.
     pub old_key: Option<PeerKey>,
+    /// In a cell: how much longer than usual each sync takes.
+    pub sync_delay_ms: u64,
 }
 
 /// What a [`RelayNode`] wants done with a link to a twin.
@@ -91,8 +93,18 @@ impl RelayNode {
         membership: Membership,
         now: Time,
     ) -> Result<Self> {
-        let depot = Box::new(StoreDepot::new(store)?.opened_at(now));
-        Ok(Self::of(Mailboxes::in_cell(depot, limits, usize::MAX, PLACES, membership), now))
+        Ok(Self::in_cell_on(StoreDepot::new(store)?, limits, membership, now))
+    }
+
+    /// The same on a `depot` that has just been made.
+    pub fn in_cell_on(
+        depot: StoreDepot,
+        limits: Limits,
+        membership: Membership,
+        now: Time,
+    ) -> Self {
+        let depot = Box::new(depot.opened_at(now));
+        Self::of(Mailboxes::in_cell(depot, limits, usize::MAX, PLACES, membership), now)
     }
 
     /// The same on any depot.
@@ -111,6 +123,7 @@ impl RelayNode {
             now,
             waking,
             old_key,
+            sync_delay_ms: 0,
         }
     }
 
@@ -247,7 +260,7 @@ impl RelayNode {
                 Timer::Tend => self.mailboxes.tend(now)?,
                 Timer::Begin => {
                     self.commit = self.mailboxes.begin_commit(now)?;
-                    self.timers.arm(Timer::Run, now.monotonic_ms + SYNC_MS);
+                    self.timers.arm(Timer::Run, now.monotonic_ms + SYNC_MS + self.sync_delay_ms);
                 }
                 Timer::Run => {
                     self.commit.iter().try_for_each(|it| self.mailboxes.run_commit(it))?;

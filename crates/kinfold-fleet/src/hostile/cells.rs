@@ -2,9 +2,12 @@
 //!
 //! The cluster audits each frame. The checker here: all twins end equal.
 
-use anyhow::{Result, bail};
-use kinfold_core::cluster::Compared;
+use std::sync::atomic::Ordering::SeqCst;
 
+use anyhow::{Result, bail};
+use kinfold_core::cluster::{Compared, HostId};
+
+use super::Kind;
 use super::dice::Dice;
 use super::plan::Plan;
 use super::storm::{Move, hosts, phones};
@@ -16,11 +19,14 @@ use crate::sim::SECOND_US;
 /// Twins compare all that they hold each minute. This is time for two such turns.
 const LEVEL_US: u64 = 150 * SECOND_US;
 
-pub(super) fn adapt(plan: &mut Plan, dice: &mut Dice) {
+pub(super) fn adapt(plan: &mut Plan, kind: Kind, dice: &mut Dice) {
     let count = plan.moves.len() * dice.pick(&[0, 1, 2, 4]) / 8;
     plan.moves.extend(vec![Move::Cell; count]);
     let (cells, relays) = dice.pick(&[(1, 3), (1, 3), (1, 3), (1, 4), (2, 6), (2, 7)]);
     (plan.relays, plan.cells) = (relays, Some(cells));
+    if kind == Kind::Disks {
+        plan.moves.extend(vec![Move::TwinsDisk; 2 + count]);
+    }
 }
 
 pub(super) fn strike(trial: &mut Trial<'_>) {
@@ -55,8 +61,50 @@ pub(super) fn strike(trial: &mut Trial<'_>) {
     trial.world.set_site(site, state);
 }
 
+/// One relay's disk fills, slows down or hangs, or all disks of its cell are emptied at once.
+pub(super) fn strike_disk(trial: &mut Trial<'_>) {
+    let relays = Vec::from_iter(trial.plan.relay_hosts());
+    let relay = trial.dice.pick(&relays);
+    let cell_of = |trial: &Trial, id: HostId| Some(trial.world.peers[id].membership.as_ref()?.cell);
+    match trial.dice.within(0..=7) {
+        0 | 1 => {
+            trial.record("twin_fills", relay, format_args!(""));
+            trial.world.peers[relay].is_nearly_full.store(true, SeqCst);
+        }
+        2 | 3 => {
+            let delay_ms = trial.dice.pick(&[50, 500, 3_000, 15_000]);
+            trial.record("twin_slows", relay, format_args!("by {delay_ms} ms"));
+            trial.world.peers[relay].relay.iter_mut().for_each(|it| it.sync_delay_ms = delay_ms);
+        }
+        4 => {
+            trial.record("cell_emptied", relay, format_args!(""));
+            let is_twin = |id: &HostId| cell_of(trial, *id) == cell_of(trial, relay);
+            for twin in Vec::from_iter(relays.into_iter().filter(is_twin)) {
+                trial.put_back.insert(twin);
+                trial.world.befall(twin, Fault::Wipe);
+            }
+        }
+        _ => {
+            trial.record("disks_healed", relay, format_args!(""));
+            heal_disks(trial);
+        }
+    }
+}
+
+fn heal_disks(trial: &mut Trial<'_>) {
+    for relay in trial.plan.relay_hosts() {
+        let host = &mut trial.world.peers[relay];
+        host.relay.iter_mut().for_each(|it| it.sync_delay_ms = 0);
+        // A real relay is tended all the time, and so notices the room.
+        if host.is_nearly_full.swap(false, SeqCst) {
+            trial.world.stir(relay);
+        }
+    }
+}
+
 pub(super) fn heal(trial: &mut Trial<'_>) {
     if trial.plan.cells.is_some() {
+        heal_disks(trial);
         (0..SITES).for_each(|site| trial.world.set_site(site, SiteState::Up));
     }
 }

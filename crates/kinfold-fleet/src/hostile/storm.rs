@@ -53,6 +53,7 @@ pub(super) enum Move {
     Damage,
     Fork,
     Cell,
+    TwinsDisk,
     /// An operator moves partitions, or replaces relays.
     Layout,
 }
@@ -120,6 +121,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Damage => super::repairs::damage(trial)?,
             Move::Fork => super::repairs::fork(trial)?,
             Move::Cell => super::cells::strike(trial),
+            Move::TwinsDisk => super::cells::strike_disk(trial),
             Move::Layout => super::layouts::strike(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
@@ -363,7 +365,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
         Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork => {}
-        Move::Cell | Move::Layout => {}
+        Move::Cell | Move::TwinsDisk | Move::Layout => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use super::{Arrival, MILLISECOND_US, SECOND_US, Tie};
 use crate::layout::{Kept, Layout, Post};
@@ -9,7 +10,7 @@ use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::{
     Boot, Config, Contact, Counters, DiskError, Endpoint, Event, LinkId, Membership, Node, PeerKey,
-    PushBudget, RelayNode, Result, Time, Turns,
+    PushBudget, RelayNode, Result, StoreDepot, Time, Turns,
 };
 
 /// A host's place in its cluster.
@@ -24,6 +25,8 @@ pub struct Host {
     pub key: PeerKey,
     /// Its store and vault.
     pub disk: MemoryDisk,
+    /// Whether the disk of a relay of a cell has no more room than it takes to free some.
+    pub is_nearly_full: Arc<AtomicBool>,
     /// A phone's node, while it is open.
     pub node: Option<Box<Node>>,
     /// The same for a relay.
@@ -120,7 +123,8 @@ impl Host {
             self.load_layout()?;
             let mut relay = match self.membership.clone() {
                 Some(membership) => {
-                    let relay = RelayNode::in_cell(store, config.limits, membership, now)?;
+                    let depot = StoreDepot::new(store)?.full_while(self.is_nearly_full.clone());
+                    let relay = RelayNode::in_cell_on(depot, config.limits, membership, now);
                     // As `service init` does for a new cell.
                     if !std::mem::replace(&mut self.has_been_in_cell, true) {
                         relay.mailboxes().exempt_disk()?;

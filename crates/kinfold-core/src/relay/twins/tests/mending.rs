@@ -78,3 +78,16 @@ fn a_full_relay_takes_the_commits_that_come_with_facts() {
     let number = relay.look_into(people.id, now, |_, it| Ok(it.journal.epoch.number));
     assert_eq!(number, Ok(Some(epoch.number)));
 }
+
+/// A relay drops all of a mailbox for one bad row, and keeps none of its sound facts.
+#[test]
+#[should_panic = "the save is gone"]
+fn known_issue_a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.isolate(C);
+    assert!(trio.upload(A, &people, [goods]));
+    [A, B].into_iter().for_each(|site| trio.damage(site, &people));
+    trio.run(2 * OUT_MS);
+    assert!(trio.synced_copies(&people, head) > 0, "the save is gone");
+}
