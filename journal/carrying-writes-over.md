@@ -46,6 +46,19 @@ These were only argued:
 
 A program that keeps each listed orphan in turn would now meet a conflict at the second of a batch. So that call returns the save which has kept it, if the key still has that.
 
+## Cost
+
+These are single runs in the tests' world, in CPU time on a busy machine. Each has 4,000 batches, and takes 4 to 7 times as long as 1,000.
+
+| Each batch | A new seat | `succeed` | `succeed`, if they are another device's pending ones |
+| --- | --- | --- | --- |
+| Two puts | 1.5 s | 1.6 s | 4.9 s |
+| A put and a shared index | 1.3 s | 1.1 s | 2.0 s |
+| That, and it moves a put of the last | 2.3 s | 1.1 s | 3.3 s |
+| A rename of one draft's name | 1.6 s | 1.6 s | 2.9 s |
+
+At first the third row did not end within two minutes for 1,000 pending batches: each orphan's ties followed every later move. They now follow only the values that this orphan ends.
+
 ## A tally that fails in a full successor
 
 A review suspected that this loses what keeps deleted copies from returning. It does not: no compaction names a copy before a settled tally has it, and the next survey tallies what a pass has left.

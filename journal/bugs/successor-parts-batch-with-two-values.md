@@ -10,4 +10,4 @@
 
 **Test.** `a_batch_is_copied_whole_though_one_of_its_keys_has_two_values`, which was expected to fail, `concurrent_batches_are_each_copied_whole_and_keep_their_order` and `a_batch_follows_a_twin_of_another_devices_pending_copy`.
 
-**Cost.** About 10 bytes in such a copy. Phones of 1f96463d and earlier may show those values in another order. A twin takes the room of its value again.
+**Cost.** 8 bytes in such a copy. Phones of 1f96463d and earlier may show those values in another order. A twin takes the room of its value again.

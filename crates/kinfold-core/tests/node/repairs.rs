@@ -160,6 +160,23 @@ fn damage_to_what_peers_hold_does_not_cost_a_guardian_the_last_copy_of_a_save() 
 }
 
 #[test]
+fn the_parked_writes_of_a_rename_are_kept_together() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    world.put(OWNER, "old", b"text");
+    world.put(OWNER, "hit", b"lost");
+    let rename = [KeyEdit::Delete("old".into()), KeyEdit::Put("new".into(), b"text".into())];
+    world.call(OWNER, |node| node.apply(&rename, &[])).unwrap();
+    world.put(OWNER, "old", b"note");
+    hit(&mut world, OWNER, RUNS, 1);
+    let note = world.call(OWNER, |node| node.last_orphan(&"old".into())).unwrap().unwrap();
+    world.call(OWNER, |node| node.keep_orphan(&note)).unwrap();
+    assert_eq!(world.status(OWNER).orphaned_saves, 0);
+    let values = ["old", "new"].map(|key| world.get(OWNER, key, Scope::Latest).unwrap());
+    assert_eq!(values, [[b"note"], [b"text"]]);
+}
+
+#[test]
 fn damage_to_a_draft_costs_only_the_save_that_it_hit() {
     let mut world = World::unfounded(1, |_| {});
     world.journal = world.call(OWNER, Node::create_identity).unwrap();

@@ -10,7 +10,11 @@ mod model;
 use serde::{Deserialize, Serialize};
 
 use super::Env;
+use crate::limits::RUN_FACTS_MAX;
 use crate::{Head, LogId};
+
+/// Where the notes of turns begin, past any count of a batch.
+const FIRST_TURN: u64 = 2 * RUN_FACTS_MAX as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::node) struct Sitting(pub [u8; 3]);
@@ -113,9 +117,9 @@ impl Stretch {
 
     /// That number, if it is such a range.
     pub fn left_of_batch(&self) -> Option<u64> {
-        self.first
-            .checked_sub(1)
-            .filter(|left| *left > 0 && *self == Self::counting(self.log, *left))
+        self.first.checked_sub(1).filter(|left| {
+            *left > 0 && *self == Self::counting(self.log, *left) && self.turn().is_none()
+        })
     }
 
     /// The one by which it says that the value which it replaces has moved to another key.
@@ -125,8 +129,12 @@ impl Stretch {
 
     /// The one by which a copy says which `turn` its original had among several values of its key (R20).
     pub fn of_turn(log: LogId, turn: u64) -> Self {
-        let which = Which::Imprinted { sitting: None, from_s: 0, span_s: 0 };
-        Self { log, first: turn, last: 0, which }
+        Self { first: FIRST_TURN + turn, ..Self::of_batch(log) }
+    }
+
+    /// That turn, if it is such a range.
+    pub fn turn(&self) -> Option<u64> {
+        self.first.checked_sub(FIRST_TURN).filter(|it| *self == Self::of_turn(self.log, *it))
     }
 
     /// Whether it is no range of writes, but a hash or a note of a batch.

@@ -141,6 +141,21 @@ fn an_edit_leaves_the_film_to_a_copied_rename_whose_old_name_was_used_again() {
 }
 
 #[test]
+fn a_save_under_the_old_name_leaves_a_twin_that_the_rename_has_not_seen() {
+    let mut world = with_a_renamed_film(&[]);
+    world.set_quota(&ROSTER, 4_000_000);
+    world.set_quota(&NEXT, 4_000_000);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    assert_eq!(copy(&mut world, SECOND), Ok(1));
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(false);
+    let wedding = KeyEdit::Put("wedding".into(), bytes(1, FILM_BYTES));
+    world.call(OWNER, |node| node.apply(&[KeyEdit::Delete("film".into()), wedding], &[])).unwrap();
+    set_metered(&mut world, true);
+    assert_save_leaves_film_to_rename(world);
+}
+
+#[test]
 fn a_rename_is_copied_whole_though_hundreds_have_used_its_old_name() {
     let mut world = with_a_renamed_film(&["wedding"]);
     for n in 0..300 {
@@ -153,6 +168,10 @@ fn a_rename_is_copied_whole_though_hundreds_have_used_its_old_name() {
 
 fn assert_save_leaves_film(mut world: World) {
     join_with_metered_guardians(&mut world);
+    assert_save_leaves_film_to_rename(world);
+}
+
+fn assert_save_leaves_film_to_rename(mut world: World) {
     meet(&mut world, &[OWNER], &[SECOND]);
     assert_eq!(names(&mut world, OWNER, Scope::Latest), ["wedding"]);
     assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);

@@ -1,14 +1,18 @@
 //! What the orphans of one seat need, if they are to be made again (R5, R11).
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use super::ties::{Group, Tie, groups};
 use crate::journal::Journal;
+use crate::limits::BATCH_KEYS_MAX;
 use crate::node::Owner;
 use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::{Head, Key, Result, Scope};
+
+/// A key with more unsettled writes in one branch is read only once.
+const BUSY_WRITES_MIN: usize = 16;
 
 /// A key's last word.
 pub(in crate::node::owner) struct Word {
@@ -30,8 +34,8 @@ pub(in crate::node::owner) struct Tied {
 /// A search through the unsettled writes of one seat.
 struct Search {
     seat: u32,
-    /// Those that are held and vacate each key.
-    vacating: BTreeMap<Key, Vec<Write>>,
+    /// Whether it is for one word. Only the values that this ends need be followed then.
+    is_lone: bool,
     /// The lengths of the values that have moved.
     moved: Vec<u64>,
     /// The puts of the batches that no later write of that seat has replaced.
@@ -44,11 +48,30 @@ impl Owner<'_> {
     pub(in crate::node::owner) fn tie(
         &mut self,
         journal: &Journal,
+        word: (&Key, Head),
+        word_of: impl FnMut(&mut Self, &Key) -> Result<Option<Head>>,
+    ) -> Result<Tied> {
+        self.search(journal, word, false, word_of)
+    }
+
+    /// Finds just the keys that one `word` needs, and not what theirs need in turn.
+    pub(in crate::node::owner) fn tie_one(
+        &mut self,
+        journal: &Journal,
+        word: (&Key, Head),
+    ) -> Result<Tied> {
+        self.search(journal, word, true, |_, _| Ok(None))
+    }
+
+    fn search(
+        &mut self,
+        journal: &Journal,
         (key, save): (&Key, Head),
+        is_lone: bool,
         mut word_of: impl FnMut(&mut Self, &Key) -> Result<Option<Head>>,
     ) -> Result<Tied> {
-        let (vacating, moved, puts, tied) = Default::default();
-        let mut search = Search { seat: save.log.seat, vacating, moved, puts, tied };
+        let (moved, puts, tied) = Default::default();
+        let mut search = Search { seat: save.log.seat, is_lone, moved, puts, tied };
         let groups = groups([Tie::Word(key.clone())].into_iter(), |tie| match tie {
             Tie::Word(its) => match if its == key { Some(save) } else { word_of(self, its)? } {
                 Some(save) => self.needs_of_word(journal, (its, save), &mut search),
@@ -73,11 +96,12 @@ impl Owner<'_> {
             return Ok(self.keys_of(journal, &ties)?.into_iter().map(Tie::Word).collect());
         }
         let mut writes = vec![save];
-        if !self.vacating(journal, key, search)?.is_empty()
+        if !self.vacating(journal, key, search.seat)?.is_empty()
             || !self.parked_vacating(journal, key, search.seat)?.is_empty()
         {
             for value in self.values_without(journal, key, search.seat)? {
-                let movers = self.movers_in_seat(journal, key, &value.target(journal), search)?;
+                let movers =
+                    self.movers_in_seat(journal, key, &value.target(journal), search.seat)?;
                 search.moved.extend(value.bytes.filter(|_| !movers.is_empty()));
                 writes.extend(movers);
             }
@@ -94,9 +118,11 @@ impl Owner<'_> {
     ) -> Result<Vec<Tie<Key>>> {
         let mut needs = Vec::new();
         for member in self.unsettled_of_batch(journal, last)? {
-            if let Some(bytes) = member.bytes {
+            if let Some(bytes) =
+                member.bytes.filter(|it| !search.is_lone || search.moved.contains(it))
+            {
                 let put = self.target(journal, &member.key, member.save)?;
-                let movers = self.movers_in_seat(journal, &member.key, &put, search)?;
+                let movers = self.movers_in_seat(journal, &member.key, &put, search.seat)?;
                 let mut own = self.newest(journal, &member.key)?;
                 own.retain(|it| journal.seat_at(it.place) == search.seat);
                 let view = (&put, &journal.root.settled);
@@ -116,51 +142,66 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
         value: &Target,
-        search: &mut Search,
+        seat: u32,
     ) -> Result<Vec<Head>> {
-        let mut parked = self.parked_vacating(journal, key, search.seat)?;
-        parked.retain(|it| it.log != value.head.log || it.seq > value.head.seq);
-        parked.sort_unstable();
-        parked.dedup_by_key(|it| it.log);
-        let vacating = self.vacating(journal, key, search)?;
-        Ok([self.movers(journal, (key, vacating), value)?, parked].concat())
+        let mut movers = self.parked_vacating(journal, key, seat)?;
+        movers.retain(|it| it.log != value.head.log || it.seq > value.head.seq);
+        movers.sort_unstable();
+        movers.dedup_by_key(|it| it.log);
+        for branch in self.vacating(journal, key, seat)? {
+            let unsettled = branch.partition_point(|it| !journal.root.settled.has(it.place));
+            movers.extend(self.movers(journal, (key, &branch[..unsettled]), value)?);
+        }
+        Ok(movers)
     }
 
-    fn vacating<'a>(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        search: &'a mut Search,
-    ) -> Result<&'a [Write]> {
-        let entry = match search.vacating.entry(key.clone()) {
-            Entry::Occupied(found) => return Ok(found.into_mut()),
-            Entry::Vacant(entry) => entry,
-        };
-        let mut vacating = Vec::new();
-        for last in self.newest(journal, key)? {
+    /// The writes that vacate `key` in each branch of `seat` that has any, as far back as they were unsettled.
+    fn vacating(&mut self, journal: &Journal, key: &Key, seat: u32) -> Result<Vec<Arc<[Write]>>> {
+        let mut branches = Vec::new();
+        for last in
+            self.newest(journal, key)?.into_iter().filter(|it| journal.seat_at(it.place) == seat)
+        {
+            if let Some(known) = self.reader(journal).vacating.get(&last.fact) {
+                branches.push(known.clone());
+                continue;
+            }
+            let (fact, before, mut found, mut count) =
+                (last.fact, last.place.before(), Vec::new(), 0);
             let mut goes_on = |write: Write| {
                 let is_unsettled = !journal.root.settled.has(write.place);
-                vacating.extend((is_unsettled && write.vacates()).then_some(write));
+                found.extend((is_unsettled && write.vacates()).then_some(write));
+                count += 1;
                 is_unsettled
             };
-            let before = last.place.before();
-            if journal.seat_at(before) == search.seat && goes_on(last) {
+            if goes_on(last) {
                 visit_older(journal, &mut self.env.rows, key, before, goes_on)?;
             }
+            let (found, known) = (Arc::<[Write]>::from(found), &mut self.reader(journal).vacating);
+            // An app's index is in each of its batches.
+            if count > BUSY_WRITES_MIN {
+                if known.len() == BATCH_KEYS_MAX {
+                    known.clear();
+                }
+                known.insert(fact, found.clone());
+            }
+            branches.push(found);
         }
-        Ok(entry.insert(vacating))
+        branches.retain(|it| !it.is_empty());
+        Ok(branches)
     }
 
-    /// The values of `key` that are settled, and those that it would have without the unsettled writes of `seat`.
+    /// The values of `key` that are settled or show, and those that it would have without the unsettled writes of `seat`.
     fn values_without(&mut self, journal: &Journal, key: &Key, seat: u32) -> Result<Vec<Write>> {
         let (newest, mut values) = (self.newest(journal, key)?, Vec::new());
         let (own, others) =
             newest.iter().cloned().partition(|it| journal.seat_at(it.place) == seat);
-        let latest = [
+        let without = [
             self.last_writes(journal, key, own, Scope::Settled)?.0,
             self.last_writes(journal, key, others, Scope::Latest)?.0,
         ];
-        for last in [self.last_writes(journal, key, newest, Scope::Settled)?.0, latest.concat()] {
+        let settled = self.last_writes(journal, key, newest.clone(), Scope::Settled)?.0;
+        let latest = self.last_writes(journal, key, newest, Scope::Latest)?.0;
+        for last in [settled, latest, without.concat()] {
             values.extend(self.standing(journal, key, last, &journal.root.settled)?.0);
         }
         values.retain(|it| it.bytes.is_some());

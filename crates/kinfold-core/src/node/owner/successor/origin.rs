@@ -215,8 +215,7 @@ impl Write {
     /// The turn that its original had, if it is the copy of one among several values. A batch decides how many
     /// ancestors such a copy has.
     pub fn turn(&self) -> Option<u64> {
-        let notes = self.dismissed.iter().flatten().filter(|_| self.origin.is_some());
-        notes.filter(|it| **it == Stretch::of_turn(it.log, it.first)).map(|it| it.first).next()
+        self.dismissed.iter().flatten().find_map(Stretch::turn)
     }
 
     /// Whether the owner has made it, and neither a pass nor the keeping of an orphan.

@@ -62,7 +62,7 @@ impl Copying<'_, '_> {
     /// What the `write` of `key` needs in the former journal.
     pub(super) fn ties_of(&mut self, key: &Key, write: &Source) -> Result<Ties> {
         let word = (key, write.version.save);
-        let mut tied = self.read(|owner, former| owner.tie(former, word, |_, _| Ok(None)))?;
+        let mut tied = self.read(|owner, former| owner.tie_one(former, word))?;
         let keys = tied.groups.iter().flat_map(|it| it.words()).filter(|it| *it != key);
         // So much fits in one fact.
         let keys = keys.take(16 * BATCH_KEYS_MAX).map(digest_of).collect();

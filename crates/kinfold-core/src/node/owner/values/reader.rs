@@ -1,9 +1,11 @@
 //! What a device keeps in memory from one read to the next.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::history::Way;
 use super::parked::ParkedCache;
+use super::writes::Write;
 use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
@@ -48,6 +50,8 @@ pub(in crate::node) struct Reader {
     pub(in crate::node::owner) deletes_looked_at: ((u64, u32), Cut),
     /// A base, with its parents, that is to replace one for which a peer had no room.
     pub(in crate::node::owner) better_base: Option<(Base, Vec<Head>)>,
+    /// The unsettled writes that vacate a busy key, by its last write in their branch.
+    pub(in crate::node::owner) vacating: BTreeMap<FactId, Arc<[Write]>>,
     authors: Vec<(u32, (PeerKey, String))>,
 }
 

@@ -154,7 +154,8 @@ impl Owner<'_> {
 
     fn make_catalog(&mut self, journal: &Journal, is_listed: bool) -> Result<Catalog> {
         self.env.forget_parked_writes(journal.id)?;
-        self.reader(journal).parked.window = None;
+        let cache = &mut self.reader(journal).parked;
+        (cache.window, cache.vacating) = (None, None);
         let (mut starts, mut branches) = (Vec::new(), Vec::new());
         for number in self.env.parked(journal.id)? {
             starts.extend(Journal::logs_under(&mut self.env.rows, number)?);

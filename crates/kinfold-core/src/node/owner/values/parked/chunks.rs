@@ -10,7 +10,7 @@ use crate::node::owner::values::body::{Envelope, Mutation, Value};
 use crate::node::owner::values::marks::last_of_batch;
 use crate::proposal::Span;
 use crate::rows::missing;
-use crate::{Head, Key, Lane, Result};
+use crate::{Head, Lane, Result};
 
 /// The last fact of each run from a save back to its first chunk, or to a fact that is held.
 pub(super) type Trail = Vec<Head>;
@@ -94,20 +94,6 @@ impl Owner<'_> {
             }
         }
         Ok(writes)
-    }
-
-    /// The parked writes of `key` by `seat` that vacate it.
-    pub(in crate::node::owner) fn parked_vacating(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        seat: u32,
-    ) -> Result<Vec<Head>> {
-        if self.own_catalog(journal)?.is_none_or(|it| !it.is_listed || it.is_cleared()) {
-            return Ok(Vec::new());
-        }
-        let writes = self.parked_writes(journal, key)?.into_iter();
-        Ok(writes.filter(|it| it.save.log.seat == seat && it.vacates()).map(|it| it.save).collect())
     }
 
     /// The chunk at `seq` of the parked `save`, whose chunks are in `spans`.

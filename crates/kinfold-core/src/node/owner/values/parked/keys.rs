@@ -11,7 +11,7 @@ use crate::journal::Journal;
 use crate::node::Owner;
 use crate::node::owner::values::writes::Keys;
 use crate::rows::unreadable;
-use crate::{Key, Result};
+use crate::{Head, Key, Result};
 
 /// A window takes about this much memory.
 const WINDOW_BYTES: usize = 4 << 20;
@@ -89,6 +89,28 @@ impl Owner<'_> {
             }
         }
         Ok(writes)
+    }
+
+    /// The parked writes of `key` by `seat` that vacate it. The map has only last writes, so this reads all runs once.
+    pub(in crate::node::owner) fn parked_vacating(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        seat: u32,
+    ) -> Result<Vec<Head>> {
+        let catalog = self.own_catalog(journal)?.filter(|it| it.is_listed && !it.is_cleared());
+        let Some(mut catalog) = catalog else { return Ok(Vec::new()) };
+        if self.reader(journal).parked.vacating.is_none() {
+            let mut all = BTreeMap::<Key, Vec<Head>>::new();
+            self.visit_parked(journal, &mut catalog, &mut |_, key, _, write| {
+                write.vacates().then(|| all.entry(key).or_default().push(write.save));
+                Ok(())
+            })?;
+            self.reader(journal).parked.vacating = Some(all);
+        }
+        let all = self.reader(journal).parked.vacating.iter().filter_map(|it| it.get(key));
+        let saves = Vec::from_iter(all.flatten().filter(|it| it.log.seat == seat).copied());
+        journal.not_held(&mut self.env.rows, &saves)
     }
 
     /// A window that has `key`, if there was no room for the map.

@@ -12,13 +12,15 @@ mod keys;
 mod orphans;
 mod parts;
 
+use std::collections::BTreeMap;
+
 pub(in crate::node) use self::catalog::ParkedWrite;
 use self::catalog::{Catalog, ParkedBranch};
 pub(in crate::node::owner) use self::keys::ParkedKeys;
 use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::rows::RowKey;
-use crate::{Hash, Head, LogId, PeerKey, Result, SaveState, Version};
+use crate::{Hash, Head, Key, LogId, PeerKey, Result, SaveState, Version};
 
 /// What a device keeps in memory of its parked runs.
 #[derive(Default)]
@@ -32,6 +34,8 @@ pub(in crate::node::owner) struct ParkedCache {
     /// Whether the catalog's map was needed, and the disk had no room for it.
     lacks_room: bool,
     window: Option<keys::Window>,
+    /// The writes that vacate each key, once an orphan has been kept.
+    vacating: Option<BTreeMap<Key, Vec<Head>>>,
 }
 
 impl Owner<'_> {

@@ -77,11 +77,21 @@ impl Owner<'_> {
         value: &Target,
     ) -> Result<Option<Spare>> {
         let mut spare = beside.spares.iter().find(|it| it.value == value.head).copied();
+        // A copy that is replaced ends its twins, so each of them is left if any is (R20).
+        let mut twins = vec![*value];
+        if let Some(of) = value.original {
+            self.visit_history(journal, beside.key, beside.newest.into(), |write| {
+                let is_twin = write.originals().any(|name| of.names().any(|it| it == name));
+                twins.extend(is_twin.then(|| write.target(journal)));
+            })?;
+        }
         for delete in &beside.deletes {
-            if value.original.is_some_and(|of| delete.ends_copies_of(of))
-                || self.ends(journal, delete, value, beside.below)?
-            {
-                spare = Some(Spare { value: value.head, batch: delete.head(journal) });
+            for twin in twins.iter().filter(|it| it.head.fact != delete.fact) {
+                if twin.original.is_some_and(|of| delete.ends_copies_of(of))
+                    || self.ends(journal, delete, twin, beside.below)?
+                {
+                    spare = Some(Spare { value: value.head, batch: delete.head(journal) });
+                }
             }
         }
         let is_left = spare.is_some()
