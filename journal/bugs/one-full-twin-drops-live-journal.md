@@ -10,4 +10,6 @@
 
 **Tests.** `a_full_twin_drops_facts_only_on_commits_that_prove_the_end`, and the case of this name. `a_relay_with_no_room_for_the_end_drops_the_data_too` passes unchanged.
 
-**Cost.** A full relay that lacks more commits than one frame holds keeps a deleted identity's facts until it has room for those, or the mailbox is idle.
+**A first fix** needed all those commits in one frame. The tester of the fixes (a model) showed that a full relay which had missed 110 then kept a deleted identity's photo. A link now remembers the last epoch that it has proved.
+
+**Cost.** A full relay checks commits that it cannot store, and keeps one epoch in memory for that link.

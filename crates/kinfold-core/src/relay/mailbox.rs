@@ -84,6 +84,8 @@ struct Listener {
     answered: Option<Term>,
     /// In a cell: the openings of gaps as of which it was last answered.
     openings: Option<Openings>,
+    /// The epoch to which it has given commits that had no room.
+    checked: Option<Box<crate::roster::Epoch>>,
 }
 
 /// The link that a mailbox is serving.
@@ -527,7 +529,11 @@ impl Mailbox {
             return Ok(());
         }
         let goods = Vec::from_iter(goods);
-        self.make_room_for_end((journal, rows), (relay, now), &goods)?;
+        if self.make_room_for_end((journal, rows), caller, &goods)? {
+            caller.send_full(self.id, false);
+            self.listener(journal, rows, caller)?.refused_at_bytes = Some(relay.used_bytes());
+            return Ok(());
+        }
         let before = Before::of(journal, rows)?;
         let chain = before.chain;
         let was_awaited = Refill::is_awaited(journal, rows)?;
@@ -755,6 +761,7 @@ impl Mailbox {
                 word_period: None,
                 answered: None,
                 openings: None,
+                checked: None,
             });
         }
         let last = self.listeners.len() - 1;

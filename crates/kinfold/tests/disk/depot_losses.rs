@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 
 use kinfold::store::FileDepot;
 use kinfold_core::{Bin, Depot, DiskError, JournalId, Losses};
+use rustix::io::Errno;
 
 use crate::faults::fail_each_call;
+use crate::faulty::{Call, Disk};
 use crate::{flip_bit, length, pattern, tempdir_in_memory, truncate};
 
 const ONE: JournalId = JournalId([1; 32]);
@@ -116,4 +118,20 @@ fn a_scrub_finds_rot_that_nothing_reads_and_drops_nothing() {
     let found = scrub();
     assert!(!found.is_empty() && found.iter().all(|it| *it == Bin::Mailbox(OTHER)), "{found:?}");
     assert_eq!(depot.mailbox_count(), Ok(2));
+}
+
+#[test]
+fn a_folder_that_has_gone_back_stays_another_one_though_its_new_number_found_no_room() {
+    let (disk, dir) = (Disk::new(), tempdir_in_memory());
+    let (places, before) = with_three_records(dir.path());
+    truncate(&last_segment(dir.path()), places[1]);
+    disk.set_fault(Some(Box::new(|call, path| {
+        (call == Call::Write && path.ends_with("origin.new")).then_some(Errno::NOSPC)
+    })));
+    let (depot, _) = start(dir.path()).unwrap();
+    assert!(depot.take_losses().has_unnamed);
+    depot.tidy().unwrap();
+    drop(depot);
+    disk.set_fault(None);
+    assert_ne!(start(dir.path()).unwrap().1, before);
 }

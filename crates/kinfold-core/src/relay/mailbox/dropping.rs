@@ -4,13 +4,14 @@
 
 use super::slipping::InCell;
 use super::twinning::goods_digest;
-use super::{Mailbox, Replica};
+use super::{Caller, Mailbox, Replica};
 use crate::chain::Beginning;
 use crate::journal::Journal;
 use crate::relay::idle::Idle;
 use crate::relay::objects::{Spot, set_aside_from};
 use crate::relay::slip::{RuledOut, Slip};
 use crate::relay::{BanOrder, Mailboxes, Revision, forgetting};
+use crate::roster::Epoch;
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, proposed_phones};
 use crate::wire::Message;
@@ -40,22 +41,31 @@ impl Mailbox {
         self.is_banned((journal, rows), relay, now).map(drop)
     }
 
-    /// Drops the facts if `goods` prove that the identity has ended, and there is no room for those commits (R18).
+    /// With no room for commits, it still checks those that the caller gives, and drops the facts if they prove that the
+    /// identity has ended (R18). Returns whether `goods` are only commits, which the next frame may go on from.
     pub(super) fn make_room_for_end(
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
-        (relay, now): (&Mailboxes, Time),
+        caller: &Caller,
         goods: &[Message],
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        let relay = caller.relay;
         if journal.size(rows).fact_bytes == 0
             || relay.quota().has_room_for_commit(journal, rows)
-            || !prove_end(journal, goods)
+            || journal.root.halted
         {
-            return Ok(());
+            return Ok(false);
+        }
+        let checked = &mut self.listener(journal, rows, caller)?.checked;
+        *checked = follow(journal, checked.take(), goods);
+        if !checked.as_ref().is_some_and(|it| it.has_ended()) {
+            return Ok(
+                checked.is_some() && goods.iter().all(|it| matches!(it, Message::Commit(..)))
+            );
         }
         relay.depot.purge()?;
-        match InCell::of(relay, now) {
-            Some(cell) => self.start_afresh((journal, rows), cell),
+        match InCell::of(relay, caller.now) {
+            Some(cell) => self.start_afresh((journal, rows), cell).map(|()| false),
             // It goes as a damaged one does.
             None => Err(missing()),
         }
@@ -211,17 +221,19 @@ impl Mailbox {
     }
 }
 
-/// Whether the commits among `goods` lead from the journal's last to the end of its identity.
-fn prove_end(journal: &Journal, goods: &[Message]) -> bool {
-    let mut commits = goods.iter().filter_map(|it| match it {
-        Message::Commit(number, it) if *number >= journal.root.chain => match &**it {
-            Beginning::Commit(commit) => Some(commit),
-            Beginning::Genesis(_) => None,
-        },
-        _ => None,
-    });
-    let last = commits.try_fold(journal.epoch.clone(), |it, commit| commit.verify(journal.id, &it));
-    !journal.root.halted && last.is_ok_and(|it| it.has_ended())
+/// The epoch to which the commits among `goods` lead from the journal's last, or from one that was `checked` before.
+fn follow(journal: &Journal, checked: Option<Box<Epoch>>, goods: &[Message]) -> Option<Box<Epoch>> {
+    let mut last = checked.filter(|it| it.number > journal.epoch.number);
+    for message in goods {
+        let epoch = last.as_deref().unwrap_or(&journal.epoch);
+        if let Message::Commit(number, beginning) = message
+            && let Beginning::Commit(commit) = &**beginning
+            && *number == epoch.number + 1
+        {
+            last = Some(commit.verify(journal.id, epoch).ok()?.into());
+        }
+    }
+    last
 }
 
 fn drop_facts(journal: &mut Journal, rows: &mut Rows) -> Result<()> {

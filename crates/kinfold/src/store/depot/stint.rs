@@ -33,6 +33,11 @@ pub(super) fn begin(
         tracing::warn!(folder = %path, "this is not the relay's last data folder, so its mailboxes are out of date");
     } else if has_gone_back {
         tracing::warn!(folder = %path, "part of the log is damaged or missing, so its mailboxes are out of date");
+        // That takes no room. It counts as a copy from now on, even if its new number cannot be stored.
+        let origin = folder.path().join(FILE);
+        open_private(&origin)
+            .and_then(|it| it.set_len(0).and_then(|()| it.sync_all()))
+            .at(&origin)?;
     }
     let is_known = !is_copy && !has_gone_back;
     let number = if is_known { number } else { random()? };

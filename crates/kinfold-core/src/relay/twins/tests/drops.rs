@@ -276,7 +276,11 @@ fn a_full_twin_drops_facts_only_on_commits_that_prove_the_end() {
         trio.upload(C, &people, messages);
         assert_eq!(trio.synced_copies(&people, head), 3);
     }
-    trio.upload(C, &people, deletion(&people));
+    let phone = trio.dial(C, device(&people, 2));
+    for commit in deletion(&people) {
+        trio.say(phone, people.id, [commit]);
+        trio.run(MOMENT_MS);
+    }
     assert_eq!(trio.synced_copies(&people, head), 0);
 }
 
