@@ -53,7 +53,17 @@ Two more fell to the recorded runs of hot keys.
 - All spared values came last. So two values changed places when a later write spared one of them, in one run of eight. Values now go by their own number of spares, which is fixed.
 - `changes` counted every answer that had the app read, so two tokens differed though nothing had changed. It now counts one for each state.
 
+Others fell to a tester (a model) and to the hostile simulator.
+
+- Past eight spares a note descended from the settled batches, so that no protection would go. After nine posts a metered tablet then fetched all their photos.
+- Past 64 every save was refused, also on the phone whose own batches those were.
+- Any dropped fact before a batch passed for a part of it, which stopped the reads of most metered sleepers. A batch's first write now says that it is.
+- Any delete in a bulk lane passed for a rename. When a kept orphan's plain delete became an orphan again, the old value showed beside later edits.
+- Each device checked that a compaction kept the writes which it would have kept itself. That depends on the pending facts that it holds, so it could cancel an honest one.
+  Only the planner looks now. Two of 400 seeds had space that never came back, and one of them had such a cancel. Its cause was not traced.
+
 A batch's delete still names its own values as spares. No read needs that, but a phone of 1f96463d would otherwise end them.
+A put also lists the first values that it spares. Without that, such a phone preferred a renamed photo to the note that had taken its name.
 
 ## The two conflicts
 
@@ -72,11 +82,14 @@ The order can still be wrong if the put already has eight spares, or its list is
 ## Cost
 
 - No field is new. Phones of 0.9.0 ignore spares, as before.
-- A value that a large batch has deleted takes about 90 bytes in later notes of its key. Past eight, a write descends from the settled batches.
-- A write that needs more than 64 spares for pending batches is refused.
+- A value that a large batch has deleted takes about 90 bytes, or 135 if it is large, in later notes of its key. Past eight for settled batches the oldest go, and a metered device lacks those values until it has their batches.
+- A write that needs more than 64 spares for pending batches goes in the bulk lane, behind its device's own. If they are another device's, it is refused.
 - A write walks those of its key that it does not descend from.
 
 ## Left open
+
+A device that has slept through a compaction can get a whole batch without bodies, and a later note under the old name. It then lacks the renamed value until it has what replaced that.
+Nothing in the facts tells it. Keeping the batch's writes would leave a replaced value on the holders for good.
 
 An edit by a device of 0.9.0 descends from one put of a batch, and so settles the puts before it. Its facts are signed, and a guardian cannot read the marks.
 Hiding those puts until the rest has settled would lose acknowledged values if their device is then removed.

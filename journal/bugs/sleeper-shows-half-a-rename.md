@@ -6,8 +6,8 @@
 
 **Cause.** Reads took a journal with such a hole for a state.
 
-**Fix.** The index notes a batch that comes with a dropped neighbour. Reads then answer `busy` until the releases of that time have their heads. A release hides a spared value only then too. Refusing for any dropped body was rejected: it would stop every metered sleeper.
+**Fix.** The index notes a batch that comes without one of its bodies. Reads then answer `busy` until the releases of that time have their heads. A release hides a spared value only then too. Refusing for any dropped body was rejected: it would stop every metered sleeper.
 
 **Test.** `a_sleeper_that_has_only_half_of_a_rename_says_that_it_is_catching_up` and `a_release_hides_a_spared_photo_only_once_its_rename_has_come`.
 
-**Cost.** Such a device reads nothing until it has had an unmetered wake. A batch of mere deletes has no mark, and is not noticed.
+**Cost.** Such a device reads nothing until it has had an unmetered wake.

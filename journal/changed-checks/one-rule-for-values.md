@@ -14,3 +14,10 @@
 - The new model lets two faults pass, `ShowsBehindPending` and `HiddenBehindPending`, both behind another device's pending write. The former model, whose devices all had the photo, could not meet the first. CI tries all histories of four saves, where it had five.
 - The ledger takes a phone's last view, even one from before it was put back unawares. A save of that phone then excuses a put that it no longer held.
 - An orphan under any new name excuses both hot names, and not only the one that was renamed. Only `renames` has those keys, and what shows must still be firm.
+
+These two came later, and have had no second reading.
+
+| Check | Demanded | Demands now |
+| --- | --- | --- |
+| `a_save_that_cannot_spare_all_renamed_values_goes_behind_its_own_batches_or_is_refused` | Any device's 66th save is refused, and a later note brings the settled batches over a metered link. | The renaming phone's goes behind its batches, and another's is refused. All 65 values keep a name. Both former demands were reported as bugs. |
+| The hostile simulator's `ending` | A rename protects its values from each later write that held it. | It does so in the views that lack it, as in the model. Where it is in the view, it has given them a name or left them to an earlier one. |

@@ -77,9 +77,9 @@ pub(crate) const DISMISSED_STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
 /// In how many sittings a data folder remembers how often `changes` had an app read. An older token is checked only by
 /// that count.
 pub(crate) const LISTING_SITTINGS_MAX: usize = 64;
-/// A write that would spare more values than this descends from those of their batches that are settled.
+/// The most values that a write spares for settled batches. A metered device shows an older one under no name until it has its batch.
 pub(crate) const SPARED_FEW: usize = 8;
-/// The most values that a write spares for pending batches. One that needs more is refused.
+/// The most values that a write spares for pending batches. One that needs more goes behind its device's own, or is refused.
 pub(crate) const SPARED_MAX: usize = 64;
 /// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined. Each takes about 18 bytes,
 /// which a delete must have room for.

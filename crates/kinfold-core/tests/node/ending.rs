@@ -119,17 +119,50 @@ fn no_value_loses_its_name_however_many_renames_are_pending() {
 }
 
 #[test]
-fn a_save_that_cannot_spare_all_renamed_values_is_refused_until_they_settle() {
+fn a_save_that_cannot_spare_all_renamed_values_goes_behind_its_own_batches_or_is_refused() {
     let mut world = family();
-    let refusal = rotate(&mut world, 70, |it| it.into());
-    assert!(matches!(refusal, Err(Error::Refused(why)) if why.contains("sync first")));
+    rotate(&mut world, 70, |it| it.into()).unwrap();
+    assert_eq!(world.put(TABLET, "old", b"note").log.lane, Lane::Bulk);
+    set_guardians_metered(&mut world, true);
+    with_guardians(&mut world, &[TABLET, OWNER]);
+    assert_eq!(settled(&mut world, OWNER).len(), 65);
+    let refusal = world.call(OWNER, |node| node.put(&"old".into(), b"edit"));
+    assert!(matches!(refusal, Err(Error::Refused(why)) if why.contains("sync that device")));
+    set_guardians_metered(&mut world, false);
+    with_guardians(&mut world, &[TABLET, OWNER]);
+    assert_eq!(world.put(OWNER, "old", b"edit").log.lane, Lane::Main);
+    assert_eq!(world.settled(OWNER, "0"), [b"0"]);
+}
+
+#[test]
+fn a_note_brings_no_settled_renames_over_a_metered_link() {
+    let mut world = family();
+    rotate(&mut world, 12, |it| it.into()).unwrap();
     with_guardians(&mut world, &[TABLET]);
-    // A metered device now has to fetch those batches for the note.
     set_metered(&mut world, OWNER, true);
     world.put(TABLET, "old", b"note");
     with_guardians(&mut world, &[TABLET, OWNER]);
-    assert_eq!(settled(&mut world, OWNER), ["note"]);
-    assert_eq!(world.settled(OWNER, "0"), [b"0"]);
+    assert_eq!(settled(&mut world, OWNER), ["note", "11", "10", "9", "8", "7", "6", "5", "4"]);
+    assert!(world.settled(OWNER, "cover").is_empty());
+}
+
+#[test]
+fn a_metered_sleeper_reads_unless_a_batch_lacks_one_of_its_own_writes() {
+    for is_parted in [false, true] {
+        let mut world = with_a_shared(b"value");
+        set_guardians_metered(&mut world, false);
+        world.put(OWNER, "todo", b"dropped");
+        let deletes = ["a", "b"].map(|it| KeyEdit::Delete(it.into()));
+        world.call(OWNER, |node| node.apply(&deletes, &[])).unwrap();
+        world.put(OWNER, "todo", b"dropped too");
+        rename(&mut world, OWNER, ("new", b"value"), false);
+        world.put(OWNER, "todo", b"last");
+        world.put(OWNER, if is_parted { "a" } else { "film" }, &large("scan"));
+        compact_alone(&mut world, OWNER);
+        set_metered(&mut world, LAPTOP, true);
+        with_guardians(&mut world, &[LAPTOP]);
+        assert_eq!(world.get(LAPTOP, "new", Scope::Settled).is_err(), is_parted);
+    }
 }
 
 #[test]

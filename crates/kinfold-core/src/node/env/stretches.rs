@@ -15,6 +15,8 @@ use crate::{Head, LogId};
 
 /// Where the notes of turns begin, past any count of a batch.
 const FIRST_TURN: u64 = 2 * RUN_FACTS_MAX as u64;
+/// The note of a batch's first write, which is just before those.
+const OPENING: u64 = FIRST_TURN - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::node) struct Sitting(pub [u8; 3]);
@@ -110,6 +112,11 @@ impl Stretch {
         Self { log, first: 1, last: 0, which: Which::Bare }
     }
 
+    /// The one by which it says that it is the first of that batch.
+    pub fn opening(log: LogId) -> Self {
+        Self { first: OPENING, ..Self::of_batch(log) }
+    }
+
     /// The one by which it says how many of that batch's writes are `left`, itself included.
     pub fn counting(log: LogId, left: u64) -> Self {
         Self { first: left + 1, ..Self::of_batch(log) }
@@ -118,7 +125,7 @@ impl Stretch {
     /// That number, if it is such a range.
     pub fn left_of_batch(&self) -> Option<u64> {
         self.first.checked_sub(1).filter(|left| {
-            *left > 0 && *self == Self::counting(self.log, *left) && self.turn().is_none()
+            *left > 0 && self.first < OPENING && *self == Self::counting(self.log, *left)
         })
     }
 

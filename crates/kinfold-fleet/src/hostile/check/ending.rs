@@ -1,7 +1,8 @@
 //! No hidden value returns, and no renamed value lacks a name (R5).
 //!
 //! It knows only what each device held and showed when it wrote. A write may hide what its device held, and what the
-//! firm writes among those might. But it must leave a value that does not show to the rename which it has seen.
+//! firm writes among those might. But it must leave a value that does not show to a rename which it has seen,
+//! in any view without that rename.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,7 +31,10 @@ struct Write {
     key: Key,
     save: Head,
     is_put: bool,
-    may_hide: Facts,
+    /// The earlier writes of its key that its device held, each with whether it was firm.
+    held: Vec<(usize, bool)>,
+    /// The latest values that it showed.
+    shown: Facts,
     /// The values that it takes away, if it is the delete of a rename.
     moved: Facts,
 }
@@ -73,23 +77,22 @@ impl Ending {
     ) {
         let is_batch = saves.len() > 1;
         for (key, save, is_put) in saves {
-            let (mut may_hide, mut left, mut shown) = (Facts::new(), Facts::new(), Facts::new());
-            for earlier in self.writes.iter().filter(|it| it.key == key) {
-                let fact = earlier.save.fact;
-                let Some(state) = before.states.get(&fact) else { continue };
-                may_hide.insert(fact);
-                if *state == SaveState::Acknowledged || earlier.phone == phone {
-                    may_hide.extend(&earlier.may_hide);
-                }
-                left.extend(earlier.moved.difference(&before.latest));
-                shown.extend(
-                    (before.latest.contains(&fact) || before.settled.contains(&fact))
-                        .then_some(fact),
-                );
-            }
-            may_hide.retain(|it| !left.contains(it));
-            let moved = if is_batch && !is_put { shown } else { Facts::new() };
-            self.writes.push(Write { phone, key, save, is_put, may_hide, moved });
+            let earlier = self.writes.iter().enumerate().filter(|(_, it)| it.key == key);
+            let held = Vec::from_iter(earlier.filter_map(|(at, it)| {
+                let state = before.states.get(&it.save.fact)?;
+                Some((at, *state == SaveState::Acknowledged || it.phone == phone))
+            }));
+            let among = |shown: &Facts| {
+                Facts::from_iter(
+                    held.iter()
+                        .map(|it| self.writes[it.0].save.fact)
+                        .filter(|it| shown.contains(it)),
+                )
+            };
+            let shown = among(&before.latest);
+            let moved =
+                if is_batch && !is_put { &shown | &among(&before.settled) } else { Facts::new() };
+            self.writes.push(Write { phone, key, save, is_put, held, shown, moved });
         }
     }
 
@@ -122,11 +125,25 @@ impl Ending {
         ] {
             let is_within =
                 |it: &&Write| view.states.get(&it.save.fact).is_some_and(|it| states.contains(it));
-            let within = || self.writes.iter().filter(is_within);
-            for Write { key, save, .. } in within().filter(|it| it.is_put) {
+            let (mut may_hide, mut may_be_hidden) = (Vec::<Facts>::new(), Facts::new());
+            for write in &self.writes {
+                let (mut its, mut left) = (Facts::new(), Facts::new());
+                for &(at, is_firm) in &write.held {
+                    let earlier = &self.writes[at];
+                    its.insert(earlier.save.fact);
+                    its.extend(may_hide[at].iter().filter(|_| is_firm));
+                    left.extend(
+                        earlier.moved.difference(&write.shown).filter(|_| !is_within(&earlier)),
+                    );
+                }
+                may_hide.push(&its - &left);
+                may_be_hidden.extend(its.difference(&left).filter(|_| is_within(&write)));
+            }
+            for Write { key, save, .. } in
+                self.writes.iter().filter(is_within).filter(|it| it.is_put)
+            {
                 ensure!(
-                    shown.contains(&save.fact)
-                        || within().any(|it| it.may_hide.contains(&save.fact)),
+                    shown.contains(&save.fact) || may_be_hidden.contains(&save.fact),
                     "R5: {save:?} of {:?} is not among the {scope} values, though nothing there may hide it",
                     key.name
                 );

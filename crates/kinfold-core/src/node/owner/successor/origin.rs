@@ -18,7 +18,7 @@ use crate::node::Owner;
 use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
-use crate::node::owner::values::writes::{Write, visit_older};
+use crate::node::owner::values::writes::{Write, hashes_in, visit_older};
 use crate::rows::Rows;
 use crate::{FactId, Hash, Head, Key, LogId, Result, Scope};
 
@@ -296,7 +296,10 @@ impl Owner<'_> {
             let copies = shown.iter().chain(&orphans).filter(|it| is_at_risk(it.place));
             ends.extend(copies.flat_map(Write::originals));
         }
-        let mut listed = dismissed.into_iter().flatten().filter_map(Stretch::hash).peekable();
+        let list = dismissed.map_or(&[][..], Vec::as_slice);
+        let is_put = !list.is_empty()
+            && Mutation::decode(plain).is_some_and(|it| it.value.bytes().is_some());
+        let mut listed = hashes_in(list, is_put).peekable();
         if listed.peek().is_some()
             && self.newest(journal, key)?.iter().any(|it| it.origin.is_some())
         {

@@ -26,7 +26,7 @@ pub(in crate::node) struct Indexing {
     changed: Vec<Key>,
     unreadable: Unreadable,
     has_hashes: bool,
-    /// Whether a batch may have come without the body of one of its writes.
+    /// Whether a batch has come without the body of one of its writes.
     has_parted_batch: bool,
 }
 
@@ -186,7 +186,7 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
-                    indexing.has_parted_batch |= may_be_parted(&write, first, run);
+                    indexing.has_parted_batch |= is_parted(&write, first, run);
                     indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -259,12 +259,10 @@ impl Write {
     }
 }
 
-/// Whether `write` is of a batch, and a compaction has dropped a neighbour in its `run` that may be too. A mark
-/// says where a batch ends, but not where it begins.
-fn may_be_parted(write: &Write, first: Place, run: &Run) -> bool {
+/// Whether a compaction has dropped a write of the same batch next to `write`, whose `run` begins at `first`.
+fn is_parted(write: &Write, first: Place, run: &Run) -> bool {
     let at = (write.place.seq - first.seq) as usize;
     let is_dropped = |at: usize| matches!(run.bodies.get(at), Some(FactBody::Dropped(_)));
-    write.is_of_batch()
-        && (at.checked_sub(1).is_some_and(is_dropped)
-            || (!write.ends_batch() && is_dropped(at + 1)))
+    let [before, after] = write.neighbours_in_batch();
+    (before && at.checked_sub(1).is_some_and(is_dropped)) || (after && is_dropped(at + 1))
 }

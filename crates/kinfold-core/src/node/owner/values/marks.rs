@@ -167,9 +167,14 @@ impl Write {
         vacates(self.bytes, self.dismissed.as_ref())
     }
 
-    /// Whether its count says that it is the last of its batch.
-    pub(super) fn ends_batch(&self) -> bool {
-        left_of(self.dismissed.as_ref()) == Some(1)
+    /// Whether it says that the fact before it is of its batch, and that the one after it is. Without a count, only
+    /// a delete is known to follow another write.
+    pub(super) fn neighbours_in_batch(&self) -> [bool; 2] {
+        let is_first = self.dismissed.iter().flatten().any(|it| *it == Stretch::opening(it.log));
+        match left_of(self.dismissed.as_ref()) {
+            Some(left) => [!is_first, left > 1],
+            None => [self.bytes.is_none() && self.is_of_batch(), false],
+        }
     }
 }
 

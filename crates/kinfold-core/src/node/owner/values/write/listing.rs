@@ -27,6 +27,8 @@ const DELETE_OVERHEAD_BYTES: usize = 192;
 struct Listing {
     spares: Vec<Spare>,
     hashes: Vec<Head>,
+    /// Spared values that it lists all the same, which ends none of them.
+    ordered: Vec<Head>,
     /// How many hashes fit, and how many spares it has before it leaves out those that are not needed.
     room: usize,
     few: usize,
@@ -72,7 +74,7 @@ impl Owner<'_> {
         };
         if let Some(list) = list {
             list.extend(listing.spares.into_iter().flat_map(Spare::listed));
-            list.extend(listing.hashes.into_iter().map(Stretch::by_hash));
+            list.extend(listing.hashes.into_iter().chain(listing.ordered).map(Stretch::by_hash));
         }
         Ok(listing.unlisted)
     }
@@ -90,10 +92,12 @@ impl Owner<'_> {
         let spares = self.needed_spares(journal, beside, list)?;
         let few = room_for_spares(list).min(SPARED_FEW);
         let mut listing = Listing { spares, few, ..Listing::default() };
-        let depth = if beside.has_batches() { usize::MAX } else { room_for_hashes(key, list, &[]) };
-        let mut held = Vec::new();
+        let depth = if beside.has_batches() { usize::MAX } else { room_for_hashes(key, list, 0) };
+        let (mut held, mut left) = (Vec::new(), Vec::new());
         for write in self.with_earlier(journal, key, apart, below, depth)? {
-            match self.write_left_to(journal, beside, &write)? {
+            let spare = self.write_left_to(journal, beside, &write)?;
+            left.extend(spare.map(|it| it.value));
+            match spare {
                 // Whoever has seen only this batch must leave the value too.
                 Some(spare) if writing == Writing::Move => listing.add_spare(spare, usize::MAX),
                 // Such an entry is not needed, but it puts the value behind this write.
@@ -101,8 +105,13 @@ impl Owner<'_> {
                 None => held.push(write),
             }
         }
-        listing.parents = self.batches_to_follow(journal, (&listing.spares, below), list)?;
-        listing.room = room_for_hashes(key, list, &listing.spares);
+        self.fit_spares(journal, beside, &mut listing.spares, list)?;
+        // The first release with batches puts a spared value last only if it is listed too. It reads only a few.
+        let read = listing.spares.iter().take(SPARED_FEW).map(|it| it.value);
+        listing.ordered.extend(read.filter(|it| writing == Writing::Put && left.contains(it)));
+        listing.ordered.truncate(room_for_hashes(key, list, 2 * listing.spares.len()));
+        let entries = 2 * listing.spares.len() + listing.ordered.len();
+        listing.room = room_for_hashes(key, list, entries);
         for write in held.split_off(listing.room.min(held.len())) {
             match journal.root.settled.has(write.place) {
                 true => listing.parents.push(self.end_of_batch(journal, write.place)?),
@@ -239,12 +248,12 @@ impl Listing {
     }
 }
 
-/// How many hashes fit beside `list` and `spares`, so that holders would still know a delete of `key` by its size (R16).
-fn room_for_hashes(key: &Key, list: Option<&Dismissed>, spares: &[Spare]) -> usize {
+/// How many hashes fit beside `list` and `more` entries, so that holders would still know a delete of `key` by its size (R16).
+fn room_for_hashes(key: &Key, list: Option<&Dismissed>, more: usize) -> usize {
     let Some(list) = list else { return 0 };
     let used_bytes =
         DELETE_OVERHEAD_BYTES + key.context.len() + key.name.len() + encode(list).len();
     let room = DELETE_BYTES_MAX.saturating_sub(used_bytes) / HASH_BYTES_MAX;
-    let entries = DISMISSED_STRETCHES_MAX.saturating_sub(list.len() + 2 * spares.len());
-    room.saturating_sub(2 * spares.len()).max(LISTED_HASHES_MIN).min(entries)
+    let entries = DISMISSED_STRETCHES_MAX.saturating_sub(list.len() + more);
+    room.saturating_sub(more).max(LISTED_HASHES_MIN).min(entries)
 }

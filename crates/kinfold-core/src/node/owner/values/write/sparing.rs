@@ -1,8 +1,8 @@
 //! The values that a new write leaves to a batch (R1, R5).
 //!
 //! A write may settle, or reach a metered device, without a batch that it does not descend from. If it ended a value
-//! that the batch has deleted, a renamed photo would then have neither name. So it does not list such a value. If it
-//! descends from it, it **spares** it: an entry in its list says that the value ends only with that batch.
+//! that the batch has deleted, a renamed photo would then have neither name. So it need not name such a value. If it
+//! descends from it or lists it, it **spares** it: an entry in its list says that the value ends only with that batch.
 
 use crate::journal::{Cut, Journal};
 use crate::limits::{DISMISSED_STRETCHES_MAX, SPARED_FEW, SPARED_MAX};
@@ -11,7 +11,9 @@ use crate::node::env::stretches::Spare;
 use crate::node::owner::values::body::Dismissed;
 use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::writes::{Write, visit_older};
-use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
+use crate::{Error, Key, Lane, LogId, Result, Scope};
+
+const TOO_MANY: &str = "too many values of this key wait for another device's batches that have moved them: sync that device first";
 
 /// The next write of a key, beside the batches that have deleted it.
 pub(super) struct Beside<'a> {
@@ -45,11 +47,10 @@ impl Owner<'_> {
         let (mut deletes, mut ancestors) = (Vec::new(), Vec::new());
         let apart = Vec::from_iter(newest.iter().filter(|it| !below.has(it.place)).cloned());
         for last in self.last_writes(journal, key, apart, Scope::Latest)?.0 {
-            // A delete is in a bulk lane only to stay behind a large value.
-            let (place, is_bulk) = (last.place, last.head(journal).log.lane == Lane::Bulk);
+            let place = last.place;
             let mut goes_on = |write: Write| {
                 let is_apart = !below.has(write.place);
-                let is_found = write.vacates() || (is_bulk && write.bytes.is_none());
+                let is_found = write.vacates();
                 deletes.extend((is_apart && is_found).then_some(write));
                 is_apart && !is_found
             };
@@ -162,29 +163,36 @@ impl Owner<'_> {
         Ok(spares)
     }
 
-    /// The settled batches that a write descends from, if its `list` has no room for all the `spares` that it needs.
-    /// It may descend from no pending one, and so fails if too many are for those.
-    pub(super) fn batches_to_follow(
+    /// Keeps only a few `spares` for values that settled batches have moved. A quorum has their new names, and to
+    /// descend from those batches would hold up every later note. It fails if `list` has no room for the rest.
+    pub(super) fn fit_spares(
         &mut self,
         journal: &Journal,
-        (spares, below): (&[Spare], &Cut),
+        beside: &Beside,
+        spares: &mut Vec<Spare>,
         list: Option<&Dismissed>,
-    ) -> Result<Vec<Head>> {
-        let (room, mut parents) = (room_for_spares(list), Vec::new());
-        for Spare { batch, .. } in spares.iter().filter(|_| spares.len() > room.min(SPARED_FEW)) {
-            if let Some(place) = journal.find(&mut self.env.rows, batch)?
-                && journal.root.settled.has(place)
-                && !below.has(place)
-            {
-                parents.push(self.end_of_batch(journal, place)?);
-            }
+    ) -> Result<()> {
+        let (room, settled) = (room_for_spares(list), &journal.root.settled);
+        if spares.len() <= room.min(SPARED_FEW) {
+            return Ok(());
         }
-        if parents.is_empty() && spares.len() > room {
-            let why =
-                "too many values of this key wait for the batches that have moved them: sync first";
-            return Err(Error::Refused(why.into()));
+        let (last, mut safe) =
+            (self.last_within(journal, beside.key, beside.newest, settled)?, Vec::new());
+        for spare in std::mem::take(spares) {
+            let target = self.target(journal, beside.key, spare.value)?;
+            let is_safe = self.is_ended(journal, beside.key, &last, (&target, settled))?;
+            if is_safe { &mut safe } else { &mut *spares }.push(spare);
         }
-        Ok(parents)
+        let left = room.checked_sub(spares.len()).ok_or_else(|| Error::Refused(TOO_MANY.into()))?;
+        spares.extend(safe.into_iter().take(left.min(SPARED_FEW)));
+        Ok(())
+    }
+
+    /// Whether a write that has met `error` in `lane` should try the bulk lane, behind this device's own batches.
+    pub(super) fn may_go_behind(&self, journal: &Journal, lane: Lane, error: &Error) -> bool {
+        matches!(error, Error::Refused(why) if why == TOO_MANY)
+            && lane == Lane::Main
+            && self.has_pending_bulk(journal)
     }
 }
 
