@@ -36,6 +36,7 @@ use self::origin::SaveId;
 use self::placing::Log;
 use self::planning::Plan;
 use self::replaced::Lists;
+use self::ties::Ties;
 use super::values::index::RESERVED;
 use super::values::wards;
 use super::values::writes::{Keys, Write};
@@ -81,6 +82,8 @@ pub(in crate::node) struct Pass {
     batches: Batches,
     /// The writes that are not firm. They may be a thief's, and so get room last. Each has its plan's `knows_all`.
     orphans: VecDeque<(Key, Source, bool)>,
+    /// What the orphans of each batch need, unless their keys are vacated.
+    ties: BTreeMap<Head, Ties>,
     /// The keys that it plans, if a [`look`] has spared it the others.
     only: Option<BTreeSet<Key>>,
     stages: &'static [Stage],
@@ -159,6 +162,7 @@ impl Owner<'_> {
             undeleted: Vec::new(),
             batches: Batches::default(),
             orphans: VecDeque::new(),
+            ties: BTreeMap::new(),
             only: None,
             stages: &STAGES,
             page: VecDeque::new(),

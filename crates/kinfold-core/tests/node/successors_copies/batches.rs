@@ -488,3 +488,41 @@ fn concurrent_batches_of_two_devices_lose_no_value_and_bring_none_back() {
         [OWNER, SECOND].into_iter().for_each(|it| abandon(&mut world, it).unwrap());
     }
 }
+
+#[test]
+fn a_joiners_rename_keeps_one_name_though_the_founder_has_saved_under_the_old_one() {
+    let mut world = World::new(0);
+    world.put(OWNER, "film", &bytes(1, FILM_BYTES));
+    meet(&mut world, &ROSTER, &[]);
+    let wedding = KeyEdit::Put("wedding".into(), bytes(1, FILM_BYTES));
+    apply(&mut world, &[KeyEdit::Delete("film".into()), wedding]);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    world.put(OWNER, "film", b"note");
+    succeed(&mut world);
+    join_with_metered_guardians(&mut world);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"], "the film has no name");
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert_eq!(world.settled(OWNER, "film"), [b"note"]);
+}
+
+#[test]
+fn a_pending_film_that_another_joiner_has_renamed_stays_away_from_its_note() {
+    let (mut world, third) = (World::unfounded(0, |_| {}), SPARE[5]);
+    world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
+    meet(&mut world, &ROSTER, &[third]);
+    world.put(third, "film", &bytes(1, FILM_BYTES));
+    meet(&mut world, &[SECOND], &[third]);
+    let wedding = KeyEdit::Put("wedding".into(), bytes(1, FILM_BYTES));
+    apply(&mut world, &[KeyEdit::Delete("film".into()), wedding]);
+    world.put(SECOND, "film", b"note");
+    succeed(&mut world);
+    let devices = world.enlist(OWNER, Role::Device, &[SECOND, third]);
+    let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
+    wake(&mut world, &[OWNER, SECOND, third, OWNER, SECOND, third, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert_eq!(world.settled(OWNER, "film"), [b"note"]);
+}

@@ -194,13 +194,7 @@ impl Copying<'_, '_> {
             return Ok((ends, movers));
         }
         for of in plan.held.iter().filter_map(Write::copy_of) {
-            let its = self.read(|owner, former| {
-                let Some((_, head)) = of.find(former, &mut owner.env.rows)? else {
-                    return Ok(Vec::new());
-                };
-                let value = owner.target(former, key, head)?;
-                owner.movers(former, (key, &plan.vacating), &value)
-            })?;
+            let its = self.movers_of_copy(key, &plan.vacating, &of)?;
             ends.retain(|it| !its.is_empty() || of.names().all(|name| name != *it));
             movers.extend(its.into_iter().filter(|_| ends.contains(&of.id)));
         }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::doubts::{self, is_aside};
 use super::judging::{Kind, Source, Verdict};
-use super::origin::SaveId;
+use super::origin::{Original, SaveId};
+use super::replaced::Lists;
 use super::{Copied, Copying};
 use crate::journal::Place;
 use crate::node::owner::values::writes::Write;
@@ -38,8 +39,8 @@ pub(super) struct Plan {
     pub twinned: Vec<Source>,
     /// Those for which only pending facts account, and no copy shows.
     pub awaited: Vec<Head>,
-    /// The firm writes that vacate the key and that no settled list or tally has. A replaced save may then live on
-    /// under another key.
+    /// The firm writes that vacate the key, unless settled lists or tallies have both them and the copies that they
+    /// have moved. A replaced save may then live on under another key.
     pub vacating: Vec<Write>,
     /// Whether this device holds as firm all that the successor has of the key, and all that this lists.
     /// Only then does it know that nothing there has replaced its orphans.
@@ -106,22 +107,61 @@ impl Copying<'_, '_> {
             }
         }
         plan.knows_all = !plan.orphans.is_empty() && self.knows_all(key, &verdict, &known)?;
-        plan.vacating = std::mem::take(&mut verdict.vacating);
-        let lists = &self.pass.lists;
-        plan.vacating
-            .retain(|it| lists.state_of(&[SaveId::of(it.fact)]) != Some(SaveState::Acknowledged));
-        let heeds_releases = self.pass.heeds_releases;
+        let (heeds_releases, mut outdated) = (self.pass.heeds_releases, Vec::new());
         for of in held.iter().chain(&orphans).filter_map(Write::copy_of) {
             if self.read(|owner, it| owner.is_replaced(it, &verdict, &of, heeds_releases))? {
                 plan.outdated.extend(of.names());
+                outdated.push(of);
             }
         }
+        plan.vacating =
+            self.still_vacating(key, std::mem::take(&mut verdict.vacating), &outdated)?;
         let is_unheard = |name: &SaveId| self.pass.copied.is_some() && !known.contains_key(name);
         plan.unheard = verdict.uncovered.iter().copied().filter(is_unheard).collect();
         plan.awaits_doubts = !verdict.replaced.is_empty()
             && !self.read(|owner, former| owner.doubted_of(former, key))?.is_empty();
         plan.is_safe &= !plan.awaits_doubts;
         Ok(Plan { verdict, held, ..plan })
+    }
+
+    /// A list also has the writes that its device found replaced while they were not firm. Their batches have not
+    /// crossed, so the `outdated` copies that they have moved are on no list yet.
+    fn still_vacating(
+        &mut self,
+        key: &Key,
+        mut vacating: Vec<Write>,
+        outdated: &[Original],
+    ) -> Result<Vec<Write>> {
+        let is_listed = |lists: &Lists, write: &Write| {
+            lists.state_of(&[SaveId::of(write.fact)]) == Some(SaveState::Acknowledged)
+        };
+        let mut movers = Vec::new();
+        if vacating.iter().any(|it| is_listed(&self.pass.lists, it)) {
+            for of in outdated {
+                if !of.names().any(|it| self.pass.lists.has_settled_as_replaced(it)) {
+                    movers.extend(self.movers_of_copy(key, &vacating, of)?);
+                }
+            }
+        }
+        let has_moved = |write: &Write| movers.iter().any(|it| it.fact == write.fact);
+        vacating.retain(|it| !is_listed(&self.pass.lists, it) || has_moved(it));
+        Ok(vacating)
+    }
+
+    /// Those of the `vacating` writes of `key` that have moved the `original` of a copy.
+    pub(super) fn movers_of_copy(
+        &mut self,
+        key: &Key,
+        vacating: &[Write],
+        original: &Original,
+    ) -> Result<Vec<Head>> {
+        self.read(|owner, former| {
+            let Some((_, head)) = original.find(former, &mut owner.env.rows)? else {
+                return Ok(Vec::new());
+            };
+            let value = owner.target(former, key, head)?;
+            owner.movers(former, (key, vacating), &value)
+        })
     }
 
     fn knows_all(&mut self, key: &Key, verdict: &Verdict, known: &Known) -> Result<bool> {

@@ -38,6 +38,10 @@ impl Lists {
         self.replaced.iter().any(|it| it.binary_search(&name).is_ok())
     }
 
+    pub fn has_settled_as_replaced(&self, name: SaveId) -> bool {
+        self.replaced[0].binary_search(&name).is_ok()
+    }
+
     pub fn has_inherited(&self, name: SaveId) -> bool {
         self.inherited.binary_search(&name).is_ok()
     }

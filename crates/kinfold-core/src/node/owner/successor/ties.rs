@@ -17,7 +17,7 @@ use crate::{Head, Key, Lane, Result};
 
 pub(super) const TIES: &str = "kinfold:ties";
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::node::owner) struct Ties {
     pub vacates: bool,
     /// Digests of the keys whose orphans it needs.
@@ -62,12 +62,39 @@ impl Copying<'_, '_> {
     /// What the `write` of `key` needs in the former journal.
     pub(super) fn ties_of(&mut self, key: &Key, write: &Source) -> Result<Ties> {
         let word = (key, write.version.save);
+        let batch = self.only_batch_needed(word)?;
+        let mut ties = match batch.and_then(|it| self.pass.ties.get(&it)) {
+            Some(ties) => ties.clone(),
+            None => self.search_ties(word)?,
+        };
+        if let Some(batch) = batch {
+            self.pass.ties.entry(batch).or_insert_with(|| ties.clone());
+        }
+        let own = digest_of(key);
+        ties.keys.retain(|it| *it != own);
+        Ok(ties)
+    }
+
+    /// The batch of a word whose key nothing vacates. All such words of one batch need the same.
+    fn only_batch_needed(&mut self, (key, save): (&Key, Head)) -> Result<Option<Head>> {
+        let Some(batch) = self.read(|owner, former| owner.batch_of(former, &save))? else {
+            return Ok(None);
+        };
+        let parked =
+            self.read(|owner, former| owner.parked_vacating(former, key, save.log.seat))?;
+        let mut is_vacated = !parked.is_empty();
+        self.visit_former(key, |it| is_vacated |= it.vacates())?;
+        Ok((!is_vacated).then_some(batch))
+    }
+
+    /// The ties of `word`, which include its own key.
+    fn search_ties(&mut self, word: (&Key, Head)) -> Result<Ties> {
         let mut tied = self.read(|owner, former| owner.tie_one(former, word))?;
-        let keys = tied.groups.iter().flat_map(|it| it.words()).filter(|it| *it != key);
+        let keys = tied.groups.iter().flat_map(|it| it.words());
         // So much fits in one fact.
         let keys = keys.take(16 * BATCH_KEYS_MAX).map(digest_of).collect();
         tied.new_names.truncate(SPARED_FEW);
-        Ok(Ties { vacates: tied.words[key].vacates, keys, new_names: tied.new_names })
+        Ok(Ties { vacates: tied.words[word.0].vacates, keys, new_names: tied.new_names })
     }
 
     /// Saves the `ties` of the orphan with that `name`, ahead of its note.
