@@ -343,7 +343,7 @@ pub(crate) const PLACE_REFUSED_MAX: usize = 64;
 /// As many questions may wait for a cell's rounds as have passed in the last second, within these. Further ones hear `busy`.
 pub(crate) const DOOR_QUESTIONS_MIN: usize = 64;
 pub(crate) const DOOR_QUESTIONS_MAX: usize = 1 << 17;
-/// While no round is slow, the least of those bounds grows to this.
+/// While no round is late, the least of those bounds grows to this.
 pub(crate) const DOOR_QUESTIONS_IDLE: usize = 2 * LINK_CHANNELS_MAX;
 /// The uploads to the bucket that one mailbox has notes of. Further ones go through the store.
 pub(crate) const MAILBOX_UPLOADS_MAX: usize = 16;

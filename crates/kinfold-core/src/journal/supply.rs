@@ -14,8 +14,10 @@ const READS_MAX: usize = DEVICES_MAX;
 /// Why a bucket has not done what it was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Miss {
-    /// It is down, refuses, breaks off or is silent, or is not the relay's bucket. That shows no loss.
+    /// It is down, refuses or is silent, or is not the relay's bucket. That shows no loss.
     OutOfReach,
+    /// It begins to give the object, and breaks off before the next byte.
+    Short,
     /// It is the relay's bucket, and lacks those bytes.
     Lost,
 }

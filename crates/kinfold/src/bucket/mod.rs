@@ -463,6 +463,13 @@ impl Bucket for Client {
         Ok(self.check()?)
     }
 
+    fn gives_bodies(&self, id: JournalId, generation: u64) -> bool {
+        let Ok(name) = self.fresh_name(generation) else { return false };
+        let is_read_back = self.shared.runtime.block_on(self.store(id, name, vec![0])).is_ok();
+        // One that stays is a stray, and goes as any does.
+        is_read_back && self.delete(id, &[name]).is_ok()
+    }
+
     fn fresh_name(&self, generation: u64) -> Result<ObjectName, Miss> {
         let random = getrandom::u32().map_err(|_| Miss::OutOfReach)?;
         Ok(writers::name(writers::tag(generation), random.to_le_bytes()))
@@ -576,8 +583,8 @@ impl Bucket for Client {
 }
 
 impl From<Trouble> for Miss {
-    fn from(_: Trouble) -> Self {
-        Self::OutOfReach
+    fn from(trouble: Trouble) -> Self {
+        if trouble == Trouble::Short { Self::Short } else { Self::OutOfReach }
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A round is work for all three relays, and is wasted once its phone has heard `busy`. So the rest are refused before
 //! it. The measure is how many have lately passed, which takes in the disks, the network and the twins.
-//! An idle relay has no such measure, and guesses high. A slow round shows that the guess was wrong.
+//! An idle relay has no such measure, and guesses high. A round that fails shows that the guess was wrong.
+//! One that is only slow does not, since a slow disk takes no longer for more.
 
 use std::sync::{Arc, Mutex};
 
@@ -11,9 +12,7 @@ use crate::relay::{CELL_WAIT_MS, lock};
 
 /// The door remembers this many beats, which make half of the time for which a phone waits for a round.
 const BEATS: usize = 8;
-const BEAT_MS: u64 = SLOW_MS / BEATS as u64;
-/// A question that has waited for this long was slow.
-const SLOW_MS: u64 = CELL_WAIT_MS / 2;
+const BEAT_MS: u64 = CELL_WAIT_MS / 2 / BEATS as u64;
 
 #[derive(Default)]
 pub(in crate::relay) struct Door(Mutex<Count>);
@@ -24,8 +23,8 @@ struct Count {
     /// How many have passed in each of the last beats, the latest first, and the number of that one.
     passed: [usize; BEATS],
     beat: u64,
-    /// When a question was last found to be slow.
-    slow_ms: Option<u64>,
+    /// When a question was last found to be late.
+    late_ms: Option<u64>,
 }
 
 /// What comes to the door. Each may come in until so many quarters of the room are taken.
@@ -66,16 +65,13 @@ impl Threshold {
 }
 
 impl Entry {
-    /// Call it when its wait ends, in whichever way.
-    pub fn note_wait(&self, came_ms: u64, now_ms: u64) {
-        if came_ms + SLOW_MS <= now_ms {
-            lock(&self.0.0).slow_ms = Some(now_ms);
-        }
+    /// Says that its round has not ended in time.
+    pub fn note_late(&self, now_ms: u64) {
+        lock(&self.0.0).late_ms = Some(now_ms);
     }
 
     /// Says that its round has ended in time.
-    pub fn pass(self, came_ms: u64, now_ms: u64) {
-        self.note_wait(came_ms, now_ms);
+    pub fn pass(self, now_ms: u64) {
         lock(&self.0.0).passed_until(now_ms)[0] += 1;
     }
 }
@@ -87,9 +83,9 @@ impl Drop for Entry {
 }
 
 impl Count {
-    /// How many may wait, however few have passed. It doubles only once the last to come in would have been found slow.
+    /// How many may wait, however few have passed. It doubles only once the last to come in would have been found late.
     fn guess(&self, now_ms: u64) -> usize {
-        let calm_ms = self.slow_ms.map_or(u64::MAX, |at_ms| now_ms.saturating_sub(at_ms));
+        let calm_ms = self.late_ms.map_or(u64::MAX, |at_ms| now_ms.saturating_sub(at_ms));
         let doublings = (calm_ms / CELL_WAIT_MS).min(DOOR_QUESTIONS_IDLE.ilog2().into());
         (DOOR_QUESTIONS_MIN << doublings).min(DOOR_QUESTIONS_IDLE)
     }

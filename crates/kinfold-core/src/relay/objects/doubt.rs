@@ -8,11 +8,14 @@
 const FAILURE_SPACING_MS: u64 = 2 * 60_000;
 /// So members are asked after a quarter of an hour at the earliest.
 const FAILURES_MAX: u8 = 9;
+/// A server that ends one object early this often, seconds apart, and gives others whole, has shown what it holds.
+const SHORT_READS_MAX: u8 = 3;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Doubt {
     failures: u8,
     next_ms: u64,
+    short_reads: u8,
 }
 
 impl Doubt {
@@ -22,6 +25,10 @@ impl Doubt {
         }
     }
 
+    pub fn note_short(&mut self) {
+        self.short_reads += 1;
+    }
+
     /// Whether no haul has failed to read it yet.
     pub fn is_new(&self) -> bool {
         self.failures == 0
@@ -29,6 +36,6 @@ impl Doubt {
 
     /// Whether members are to be asked for the object's bodies.
     pub fn needs_copy(&self) -> bool {
-        self.failures >= FAILURES_MAX
+        self.failures >= FAILURES_MAX || self.short_reads >= SHORT_READS_MAX
     }
 }

@@ -79,7 +79,7 @@ impl Haul<'_> {
                 .look(|_, _, ledger| Ok(is_open(ledger)))?
                 .then(|| read_whole(self.bucket, self.id, name));
             match read {
-                Some(Err(_)) => {
+                Some(Err(miss)) => {
                     // After a read that has run out of time, this also shows that the bucket is up.
                     let probed = self.bucket.probe(self.id);
                     if has_asked {
@@ -87,6 +87,11 @@ impl Haul<'_> {
                     }
                     probed?;
                     doubt.note((self.clock)().monotonic_ms);
+                    if miss == Miss::Short
+                        && self.bucket.gives_bodies(self.id, self.relay.generation())
+                    {
+                        doubt.note_short();
+                    }
                     chore.unread.insert(name, doubt);
                     if doubt.needs_copy() {
                         self.bucket.note_unreadable(self.id, name);

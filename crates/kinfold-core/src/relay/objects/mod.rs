@@ -50,6 +50,9 @@ pub trait Bucket: Send + Sync {
     /// Finds out whether reads of this journal's objects work now, so that one that fails speaks against its object.
     fn probe(&self, id: JournalId) -> Result<(), Miss>;
 
+    /// Whether it gives back the bytes of a new object beside this journal's. That one is deleted again.
+    fn gives_bodies(&self, id: JournalId, generation: u64) -> bool;
+
     /// A random name, which shows the [generation](Mailboxes::generation) of the mailbox that writes it.
     fn fresh_name(&self, generation: u64) -> Result<ObjectName, Miss>;
 

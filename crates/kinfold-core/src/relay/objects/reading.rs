@@ -53,7 +53,7 @@ impl Caller<'_> {
             match miss {
                 Miss::Lost if refill::is_wanted(journal, rows, &name)? => {}
                 Miss::Lost => relay.objects.plan(id, |chore| _ = chore.lost.insert(name)),
-                Miss::OutOfReach => relay.note_short(id),
+                Miss::OutOfReach | Miss::Short => relay.note_short(id),
             }
         }
         Ok(!has_stalled)
@@ -90,7 +90,7 @@ impl Mailboxes {
             Some(bucket) => {
                 let (id, queue) = (journal.id, self.objects.queue.clone());
                 let deliver = move |result| {
-                    if matches!(result, Err(Miss::OutOfReach)) {
+                    if matches!(result, Err(Miss::OutOfReach | Miss::Short)) {
                         lock(&queue).add(id, |chore| chore.doubt(object));
                     }
                     deliver(result);

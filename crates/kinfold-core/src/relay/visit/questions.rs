@@ -104,10 +104,10 @@ impl Visit {
         };
         let mut late = Vec::new();
         self.questions.waiting.retain(|id, line| {
-            while let Some(Waiting { batch, stake, entry, came_at, came_ms }) =
+            while let Some(Waiting { batch, stake, entry, came_at, .. }) =
                 line.pop_front_if(is_ready)
             {
-                entry.into_iter().for_each(|entry| entry.pass(came_ms, now.monotonic_ms));
+                entry.into_iter().for_each(|entry| entry.pass(now.monotonic_ms));
                 let passed = stake.map(|it| Passed { came_at, is_doubted: it.is_doubted() });
                 self.questions.passed.extend(passed.map(|passed| (*id, passed)));
                 self.batches.push_back(batch);
@@ -119,7 +119,11 @@ impl Visit {
             if let Some(Waiting { entry, came_ms, .. }) =
                 line.front().filter(|_| is_late == Some(true))
             {
-                entry.iter().for_each(|entry| entry.note_wait(*came_ms, now.monotonic_ms));
+                let has_run_out = came_ms + CELL_WAIT_MS <= now.monotonic_ms;
+                entry
+                    .iter()
+                    .filter(|_| has_run_out)
+                    .for_each(|entry| entry.note_late(now.monotonic_ms));
                 late.push(*id);
             }
             is_late == Some(false)

@@ -29,6 +29,8 @@ pub struct BucketState {
     pub hung: Option<Vec<Delivery>>,
     /// The reads of these objects fail.
     pub unreadable: Vec<ObjectName>,
+    /// The reads of these break off, and whether those of any new object would too.
+    pub short: (Vec<ObjectName>, bool),
     /// Listings fail.
     pub hides_names: bool,
     /// Listings leave out these objects.
@@ -128,6 +130,9 @@ impl Bucket for MemoryBucket {
         if state.unreadable.contains(&name) {
             return deliver(Err(Miss::OutOfReach));
         }
+        if state.short.0.contains(&name) {
+            return deliver(Err(Miss::Short));
+        }
         let object = state.objects.get(&(id, name));
         let part = object.and_then(|it| it.get(range.start..range.end.min(it.len())));
         deliver(part.map(Vec::from).ok_or(Miss::Lost));
@@ -170,6 +175,10 @@ impl Bucket for MemoryBucket {
             state.warrants.insert(Warrant { journal, object, number });
         }
         Ok(())
+    }
+
+    fn gives_bodies(&self, _: JournalId, _: u64) -> bool {
+        !self.state().short.1
     }
 
     fn warrants(&self, of: Option<JournalId>) -> Result<Vec<Warrant>, Miss> {

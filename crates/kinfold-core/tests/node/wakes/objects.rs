@@ -773,3 +773,16 @@ fn a_guardian_that_has_lost_its_seat_makes_no_quorum_for_dropping_a_pending_save
     assert!(!world.acked(OWNER, save) && world.fact_ids(4).contains(&save.fact));
     assert!(world.fact_ids(RELAY).contains(&save.fact));
 }
+
+#[test]
+fn an_object_that_ends_early_is_refilled_within_seconds_unless_all_would() {
+    for do_all in [false, true] {
+        let (mut world, bucket) = with_photos(2);
+        make_first_unreadable(&bucket);
+        let short = std::mem::take(&mut bucket.state().unreadable);
+        bucket.state().short = (short, do_all);
+        assert_eq!(sync(&mut world, 2), MISSING);
+        rest(&mut world);
+        assert_eq!(refilled_bytes(&mut world) < PHOTO_BYTES, do_all);
+    }
+}

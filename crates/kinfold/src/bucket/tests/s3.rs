@@ -223,7 +223,7 @@ fn a_read_that_breaks_off_goes_on_until_it_gets_no_further() {
     let (server, bucket) = Server::start();
     let name = put(&bucket.client, ORIGINAL).unwrap();
     server.lock().objects.insert(bucket.client.object_path(ID, name).into(), "bodies".into());
-    for (offset, outcome) in [(6, Ok(b"bodies".into())), (2, Err(Miss::OutOfReach))] {
+    for (offset, outcome) in [(6, Ok(b"bodies".into())), (2, Err(Miss::Short))] {
         server.lock().breaks = Some((1, offset));
         assert_eq!(read(&bucket.client, name, 0..9), outcome);
     }

@@ -105,18 +105,20 @@ fn the_door_widens_with_the_questions_that_pass_and_narrows_a_second_later() {
 }
 
 #[test]
-fn after_slow_rounds_the_door_lets_few_wait_and_widens_again_in_a_calm() {
+fn after_late_rounds_the_door_lets_few_wait_and_widens_again_in_a_calm() {
     let mut trio = Trio::new();
     let refused_of = |trio: &mut Trio, pause_ms| {
         let crowd = trio.crowd(QUARTER);
         trio.run(pause_ms);
         trio.count_refused(&crowd)
     };
-    [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
-    trio.crowd(WARDS);
-    trio.run(1_500);
-    trio.stalled.clear();
-    trio.run(1_200);
-    assert_eq!(refused_of(&mut trio, 15_000), QUARTER - WARDS);
+    for (stall_ms, refused) in [(1_500, 0), (2_050, QUARTER - WARDS)] {
+        [B, C].into_iter().for_each(|twin| trio.stall(twin, A));
+        trio.crowd(WARDS);
+        trio.run(stall_ms);
+        trio.stalled.clear();
+        trio.run(1_200);
+        assert_eq!(refused_of(&mut trio, 15_000), refused);
+    }
     assert_eq!(refused_of(&mut trio, MOMENT_MS), 0);
 }
