@@ -60,7 +60,8 @@ Others fell to a tester (a model) and to the hostile simulator.
 - Any dropped fact before a batch passed for a part of it, which stopped the reads of most metered sleepers. A batch's first write now says that it is.
 - Any delete in a bulk lane passed for a rename. When a kept orphan's plain delete became an orphan again, the old value showed beside later edits.
 - Each device checked that a compaction kept the writes which it would have kept itself. That depends on the pending facts that it holds, so it could cancel an honest one.
-  Only the planner looks now. Two of 400 seeds had space that never came back, and one of them had such a cancel. Its cause was not traced.
+  Two of 400 `renames` seeds had space that never came back, and one of them had such a cancel. That is not traced.
+  Letting only the planner look was tried, and taken back: a thief's compaction could then bring a replaced value back, which `a_compaction_is_cancelled_if_it_names_a_list_without_the_photo_that_only_it_hides` caught.
 
 A batch's delete still names its own values as spares. No read needs that, but a phone of 1f96463d would otherwise end them.
 A put also lists the first values that it spares. Without that, such a phone preferred a renamed photo to the note that had taken its name.

@@ -47,8 +47,6 @@ pub(in crate::node) struct Finds {
     pub copies: Cut,
     /// Each replaced write whose list is all that [hides](hiding) a settled one, and that one.
     hides: Vec<[Place; 2]>,
-    /// The last facts of the replaced writes that stay, because only they end an unsettled one.
-    enders: ByLog,
 }
 
 type ByLog = BTreeMap<LogId, Positions>;
@@ -57,8 +55,7 @@ type ByLog = BTreeMap<LogId, Positions>;
 pub(in crate::node::owner) type Named = BTreeMap<LogId, Spans>;
 
 impl Survey {
-    /// Whether all that `compaction` names has been replaced, and none of it is needed. Only its planner keeps what
-    /// ends another write: a device with other facts would keep others, and no value is lost without them.
+    /// Whether all that `compaction` names has been replaced, and none of it is needed.
     pub fn allows(
         &self,
         journal: &Journal,
@@ -72,22 +69,19 @@ impl Survey {
                 let dead = journal.below(top, seq).and_then(|it| self.finds.dead.get(&it.branch));
                 !has(&self.finds.needed, head.log, seq)
                     && (dead.is_some_and(|dead| dead.has(seq))
-                        || has(&self.finds.enders, head.log, seq)
                         || (!is_forked && has(&self.released, head.log, seq)))
             };
             if !spans.iter().flat_map(|span| span.first..span.end()).all(may_go) {
                 return Ok(false);
             }
         }
-        Ok(true)
+        self.leaves_hidden(journal, rows, compaction)
     }
 
     /// Whether the fact at `place` in a bulk lane is a write in the index, a chunk of one, or released.
     pub fn knows(&self, journal: &Journal, Place { branch, seq }: Place) -> bool {
         let log = journal.root.branches[branch].tip.log;
-        [&self.finds.needed, &self.finds.enders, &self.released]
-            .into_iter()
-            .any(|it| has(it, log, seq))
+        [&self.finds.needed, &self.released].into_iter().any(|it| has(it, log, seq))
             || self.finds.dead.get(&branch).is_some_and(|dead| dead.has(seq))
     }
 
@@ -97,7 +91,6 @@ impl Survey {
         self.finds.dead.get(&branch).is_some_and(|dead| dead.has(seq))
             // A thief's write may share its chunks with a value that is needed.
             && !has(&self.finds.needed, log, seq)
-            && !has(&self.finds.enders, log, seq)
             && !has(&self.released, log, seq)
             && (seq <= free.get(branch) || self.finds.copies.get(branch) < seq)
     }
