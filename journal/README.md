@@ -31,6 +31,8 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A batch stays whole under another device's save, and in a successor](batches-that-stay-whole.md)
 - [Asking what has changed](changes-since-a-token.md)
 - [An export syncs once for a batch](export-in-batches.md)
+- [A write ends a fixed set of writes](one-rule-for-values.md)
+- [One set of ties carries writes over](carrying-writes-over.md)
 
 ## Agreement, seats and keys
 
@@ -78,6 +80,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A reserve for proven facts, and why it is not built](a-reserve-for-proven-facts.md)
 - [Room for notes in a journal full of photos](room-for-notes.md)
 - [A write goes in one compaction with all that its list hides](one-wait-for-a-list.md)
+- [A share and a proof](a-share-and-a-proof.md)
 
 ## Disks, vaults and moves
 
@@ -173,6 +176,9 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Slow readers leave half of the window to the others](slow-readers.md)
 - [A relay's line: whole wakes, in one order on all relays](the-line.md)
 - [Urgent frames: an agreement need not wait behind the crowd](urgent-frames.md)
+- [A service of the first release with cells is upgraded one relay at a time](revisions-between-relays.md)
+- [A depot notes how far its log is synced](the-synced-end.md)
+- [A write-off covers whole partitions](write-offs-of-partitions.md)
 
 ## Cost and scale
 

@@ -12,13 +12,12 @@ A comparison of every type that derives `Serialize` in the two commits found no 
 | When a lapse may first change | At once: an old twin drops goods whose slip it cannot read. After a switch in the layout: a step that operators would forget. Once both twins have greeted as upgraded. | The greeting. Until then a relay counts a use only for itself, which is enough, since nothing lapses without its mark. |
 | How a relay says that it is upgraded | A new version in the twins' greeting, which old relays refuse. A new message, which ends their link. A byte after the service's greeting, which they never read. | The byte, as a **revision** |
 | A trunk's `Serves` got a third value | Send it in a new message, only to the second revision. | That. Old relays count as sure, as they did. |
-| A layout's old relay got a claim | A new format of layouts, which are signed and name their imports for good. Or a third value of the byte that was `is_awaited`. | The third value. A layout without claims keeps its signature. |
+| A layout's old relay got a claim | A new format of layouts, which are signed and name their imports for good. Or a third value of the byte that was `is_awaited`. | The third value, until imports stopped vouching and claims went altogether. |
 
 **Costs.**
 
 - An upgraded relay's depot has version 4, so the earlier program refuses it, and does not take its slips for damaged. To go back, give that relay an empty folder before all three are upgraded.
 - A move between an upgraded cell and one that is not waits, and says why.
-- An import that 1f96463d began has no claim, so what it has yet to bring comes in out of date.
 - A relay that has not met both twins since its start does not pass a question on as a use, if the mailbox has never had one passed on. If its own steady clock then jumps 91 days, and nobody uses the mailbox, that can lapse early.
 
 `tools/build_releases` now builds 1f96463d too, and four cases upgrade from it.

@@ -31,7 +31,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use calls::{Call, Session};
-use control::{Host, PIECE_BYTES, STREAMED_BYTES, pending};
+use control::{Host, PIECE_BYTES, STREAMED_BYTES, pages};
 use failure::{Failure, Kind, Result};
 use kinfold::{Acceptance, Hash, Holders, Invitation, JournalId, Operation, Phone, PhoneOptions};
 use kinfold::{RecoveryLink, Request, Role, Scope, Version};

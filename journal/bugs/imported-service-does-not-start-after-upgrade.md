@@ -6,6 +6,6 @@
 
 **Cause.** The signed layout had got a required field.
 
-**Fix.** The claim is optional, and an old relay without one is signed and sent as before. [The design](../revisions-between-relays.md) has the costs.
+**Fix.** The claim was made optional, and then went altogether when imports stopped vouching. An old relay is signed and sent as before.
 
-**Tests.** The case of this name, and `an_old_relay_without_a_claim_is_signed_and_sent_as_its_key_and_whether_it_is_awaited`. Only the case was seen to fail.
+**Tests.** The case of this name.

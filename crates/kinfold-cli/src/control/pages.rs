@@ -31,7 +31,7 @@ pub struct Amendments {
 
 impl Query {
     /// Looks at the next `count` keys.
-    pub(super) fn page(&self, node: &mut Node, after: Option<&str>, count: usize) -> Result<Page> {
+    pub fn page(&self, node: &mut Node, after: Option<&str>, count: usize) -> Result<Page> {
         let Self { prefix, scope, is_pending } = self;
         if *is_pending {
             let (entries, next) = node.list_pending(prefix, after, count, *scope)?;
@@ -43,7 +43,7 @@ impl Query {
     }
 
     /// Looks at the next `count` keys that have changed. `None` means that any may have.
-    pub(super) fn amendments(
+    pub fn amendments(
         &self,
         node: &mut Node,
         since: &ChangeToken,
