@@ -39,7 +39,7 @@ These were only argued:
 | A word needs every batch that has vacated its key. | This was the first build. Writing a draft and renaming it, 600 times, ties all 600. Only the first of them moves a value that anyone else has. |
 | Each put of a batch protects what it replaces. | A metered device would show two values of an index after any edit that follows a photo. So `apply` looks whether the old value is among the batch's puts. |
 | Write the delete too, before the put. | It needs no new note, but doubles the lists, and a swap has no put to come first. |
-| Keeping an orphan keeps all that it needs. | The later orphan of a key may be a thief's. So it must be chosen too, or be decided first. Only batches that need each other are kept unasked. |
+| Keeping an orphan keeps all that it needs. | The later orphan of a key may be a thief's. So it must be chosen too, or be decided first. At first, batches that need each other were kept unasked, but a thief can tie his to any rename. Now only an orphan's own batch and earlier ones are, and only where no newer value stands. |
 | Discarding one orphan discards its batch. | It ends what the owner has not named. Instead the old name cannot be kept once the new one is gone. |
 | Order several values by padding their ancestors. | Two batches can have opposite orders in two keys. A note of each copy's turn is exact. |
 | A successor adopts the former's signed facts. | It would end this kind of bug, but needs a new wire version and a model first. |

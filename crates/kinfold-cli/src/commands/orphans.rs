@@ -93,24 +93,22 @@ impl Orphans {
     /// Keeps or discards the orphans, a page in each sync of the disk.
     fn decide(&self, phone: &mut Client, globals: &Globals) -> Result<Report> {
         let (mut keys, mut saves, mut left) = (0usize, Saves::default(), BTreeSet::new());
-        let mut decide = |phone: &mut Client, page: &[Orphan], choice, left: &mut BTreeSet<_>| {
-            let mut names = Vec::from_iter(page.iter().map(|orphan| orphan.key.clone()));
-            names.dedup();
-            for (Key { name, .. }, save) in
-                names.iter().zip(phone.end_orphans(names.clone(), choice)?)
-            {
-                match save {
-                    Err(failure) if failure.kind == Kind::Conflict => {
-                        left.extend((left.len() <= NAMED_KEYS_MAX).then(|| format!("\"{name}\"")));
+        let mut decide =
+            |phone: &mut Client, mut names: Vec<Key>, choice, left: &mut BTreeSet<Key>| {
+                names.dedup();
+                for (key, save) in names.iter().zip(phone.end_orphans(names.clone(), choice)?) {
+                    match save {
+                        Err(failure) if failure.kind == Kind::Conflict => {
+                            left.extend((left.len() < PAGE_ENTRIES).then(|| key.clone()));
+                        }
+                        save => save.about(&key.name)?.into_iter().for_each(|save| {
+                            saves.add(save);
+                            keys += 1;
+                        }),
                     }
-                    save => save.about(name)?.into_iter().for_each(|save| {
-                        saves.add(save);
-                        keys += 1;
-                    }),
                 }
-            }
-            Ok(keys)
-        };
+                Ok(keys)
+            };
         // A delete may be of the old name of a value, so all values come first.
         let choices =
             if self.keep { &[Choice::KeepValue, Choice::Keep][..] } else { &[Choice::Discard] };
@@ -120,8 +118,13 @@ impl Orphans {
             left.clear();
             for &choice in choices {
                 self.for_each_page(phone, |phone, page| {
-                    decide(phone, page, choice, &mut left).map(|keys| done = keys)
+                    let names = page.iter().map(|orphan| orphan.key.clone()).collect();
+                    decide(phone, names, choice, &mut left).map(|keys| done = keys)
                 })?;
+            }
+            // Orphans on different pages may each need the other to be chosen.
+            if self.keep && done == before && !left.is_empty() {
+                done = decide(phone, Vec::from_iter(left.clone()), Choice::Keep, &mut left)?;
             }
             // A batch may have waited for an orphan on a later page.
             goes_on = self.keep && done > before && !left.is_empty();
@@ -130,11 +133,12 @@ impl Orphans {
         if !left.is_empty() {
             let more = if left.len() > NAMED_KEYS_MAX { " and others" } else { "" };
             return Err(Kind::Conflict.because(format!(
-                "all is done but for {}{more}: first keep or discard any later orphan that has replaced a \
-                 part of its batch. A key that has several values, has orphans in no known order, has just \
+                "all is done but for {}{more}: name it together with each key of its batch that has a \
+                 later orphan or a newer value, or discard the orphans of that key first. \
+                 A key that has several values, has orphans in no known order, has just \
                  changed or has lost a put of its batch needs a `put` or a `delete`, and then --discard if \
                  any orphan is left",
-                Vec::from_iter(left.into_iter().take(NAMED_KEYS_MAX)).join(", ")
+                Vec::from_iter(left.iter().take(NAMED_KEYS_MAX).map(|it| format!("\"{}\"", it.name))).join(", ")
             )));
         }
         let done = if self.keep { "Kept" } else { "Discarded" };

@@ -43,7 +43,7 @@ impl Node {
     }
 
     /// Makes the put or delete of `orphan` again, as a save of this device, and with it the rest of its batch. It is a
-    /// conflict if a later orphan has replaced a part of that: keep or discard that one first.
+    /// conflict if a later orphan or a newer value has replaced a part of that: decide on that key first.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| match node.beside_orphan(journal, orphan) {
             Err(Error::Conflict) => {

@@ -229,7 +229,11 @@ fn keeping_the_old_name_of_a_film_keeps_its_new_one() {
     for (story, name) in [(only_renamed, "wedding"), reuse, swap, at_once] {
         let mut world = with_orphans(story);
         set_guardians_metered(&mut world, true);
-        decide(&mut world, "film", Node::keep_orphan).unwrap();
+        // A swap's last rename is later than the one to the old name.
+        if name == "note" {
+            assert_eq!(decide(&mut world, "film", Node::keep_orphan), Err(Error::Conflict));
+        }
+        decide(&mut world, if name == "note" { name } else { "film" }, Node::keep_orphan).unwrap();
         assert_film_moves(&mut world, name);
     }
 }
@@ -279,4 +283,52 @@ fn the_delete_of_a_rename_cannot_be_kept_once_its_put_is_discarded() {
     assert_eq!(decide(&mut world, "film", Node::keep_orphan), Err(Error::Conflict));
     meet(&mut world);
     assert_eq!(names_of_film(&mut world), ["film"]);
+}
+
+fn keep_among(world: &mut World, key: &str, chosen: &[&str]) {
+    let orphan = world.call(SECOND, |node| node.last_orphan(&key.into())).unwrap().unwrap();
+    let chosen = chosen.iter().map(|it| Key::from(*it)).collect();
+    world.call(SECOND, |node| node.keep_orphan_among(&orphan, &chosen)).unwrap();
+    assert_eq!(orphans(world), [""; 0]);
+}
+
+#[test]
+fn keeping_a_rename_keeps_no_later_write_of_the_freed_name_unasked() {
+    let later = [put("note", b"a thief's"), put("iban", b"a thief's")];
+    for count in [1, 2] {
+        let mut world = with_orphans(|world| {
+            rename(world, "note", "letter", b"old");
+            apply(world, SECOND, &later[..count]);
+        });
+        assert_eq!(decide(&mut world, "letter", Node::keep_orphan), Err(Error::Conflict));
+        keep_among(&mut world, "letter", &["note"]);
+    }
+}
+
+#[test]
+fn keeping_a_rename_ends_no_newer_value_of_the_old_name_unasked() {
+    let mut world = with_orphans(|world| {
+        rename(world, "note", "letter", b"old");
+        world.put(OWNER, "note", b"newer");
+        world.run();
+    });
+    assert_eq!(decide(&mut world, "letter", Node::keep_orphan), Err(Error::Conflict));
+    decide(&mut world, "note", Node::discard_orphan).unwrap();
+    decide(&mut world, "letter", Node::keep_orphan).unwrap();
+    meet(&mut world);
+    assert_eq!(
+        ["note", "letter"].map(|it| world.settled(OWNER, it).concat()).concat(),
+        b"newerold"
+    );
+}
+
+#[test]
+fn another_value_of_the_same_length_does_not_stand_for_a_renamed_one() {
+    let mut world = with_orphans(|world| {
+        rename(world, "note", "pin", b"old");
+        world.put(OWNER, "pin", b"111");
+        world.run();
+    });
+    decide(&mut world, "pin", Node::discard_orphan).unwrap();
+    assert_eq!(decide(&mut world, "note", Node::keep_orphan), Err(Error::Conflict));
 }

@@ -110,7 +110,7 @@ impl Phone {
     }
 
     /// Makes an orphan's put or delete again, as a save of this device, with the rest of its batch. It fails with
-    /// [`Error::Conflict`] while a later orphan that has replaced a part of that is neither kept nor discarded.
+    /// [`Error::Conflict`] while another of its keys has a later orphan or a newer value, and is undecided.
     pub async fn keep_orphan(&self, orphan: &Orphan) -> Result<Head> {
         let orphan = orphan.clone();
         self.call_to_save(move |node| node.keep_orphan(&orphan)).await

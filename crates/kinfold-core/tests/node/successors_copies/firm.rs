@@ -376,10 +376,28 @@ fn the_orphans_of_a_rename_are_kept_together() {
         let mut world = with_an_orphaned_rename(|world| {
             (!note.is_empty()).then(|| world.put(SECOND, "secret", note.as_bytes()));
         });
-        assert!(decide_on(&mut world, kept, Node::keep_orphan));
+        // The later note may be a thief's, so it must be chosen.
+        let is_unasked = (kept, note) == ("pin", "new");
+        assert_eq!(decide_on(&mut world, kept, Node::keep_orphan), !is_unasked);
+        assert!(!is_unasked || decide_on(&mut world, "secret", Node::keep_orphan));
         assert_eq!(shown(&mut world), ["text", note]);
         assert_eq!(listed(&mut world), []);
     }
+}
+
+#[test]
+fn a_note_is_not_kept_over_a_film_whose_rename_never_came() {
+    let film = bytes(1, 100_000);
+    let mut world = with_values(&[("secret", &film)]);
+    let rename = [KeyEdit::Delete("secret".into()), KeyEdit::Put("pin".into(), film.clone())];
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    world.call(SECOND, |node| node.apply(&rename, &[])).unwrap();
+    world.put(SECOND, "secret", b"note");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    found_alone(&mut world);
+    assert_eq!(listed(&mut world), [("secret".into(), Some(4))]);
+    assert!(!decide_on(&mut world, "secret", Node::keep_orphan));
+    assert!(world.get(OWNER, "secret", Scope::Latest).unwrap() == [film]);
 }
 
 #[test]

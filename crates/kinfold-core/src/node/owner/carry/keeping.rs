@@ -1,18 +1,20 @@
 //! Keeping an orphan, together with its batch (R5).
 //!
-//! A later orphan that has replaced a part of that batch may be a thief's. So it is kept only if the owner has
-//! chosen it too, and until she has decided on it, the batch cannot be kept.
+//! Keeping writes nothing and ends nothing that the owner has not chosen. A later orphan may be a thief's, and a newer
+//! value is one that the batch never saw. So a key with either must be chosen too, or be decided first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::repeating::Repeated;
+use super::ties::Tie;
+use super::words::{Tied, UNKNOWN_NAME};
 use crate::journal::Journal;
 use crate::node::Owner;
 use crate::node::owner::values::write::Lost;
 use crate::{Error, Head, Key, Lane, Orphan, Result, Scope};
 
 impl Owner<'_> {
-    /// Keeps `orphan` and what it needs, if the keys outside its own run are all `chosen`. Returns each new save.
+    /// Keeps `orphan` and what it needs, if all that does not go with it is `chosen`. Returns each new save.
     pub(in crate::node) fn keep(
         &mut self,
         journal: &mut Journal,
@@ -23,18 +25,22 @@ impl Owner<'_> {
             let mut orphans = owner.orphans_of(journal, key)?.into_iter();
             Ok(orphans.find(|it| it.device == orphan.device).map(|it| it.save))
         })?;
-        let ahead = tied.groups.iter().rev().skip(1).flat_map(|it| it.words());
-        if ahead.filter(|it| tied.words.contains_key(it)).any(|it| !is_chosen(it)) {
-            return Err(Error::Conflict);
+        let chosen = tied.words.keys().filter(|it| **it == orphan.key || is_chosen(it));
+        let chosen = BTreeSet::from_iter(chosen);
+        if chosen.len() < tied.words.len() {
+            let implied = self.implied(journal, &tied, &chosen)?;
+            for (key, word) in tied.words.iter().filter(|it| !chosen.contains(it.0)) {
+                if !implied.contains(key) || self.has_unseen(journal, (key, &word.save), orphan)? {
+                    return Err(Error::Conflict);
+                }
+            }
         }
-        // The value that it ends would have no name, if its new one has been discarded or lost.
-        for (key, bytes) in tied.new_names.iter().filter(|it| !tied.words.contains_key(&it.0)) {
-            let (newest, live, mut is_kept) =
-                (self.newest(journal, key)?, self.live(journal)?, false);
-            self.visit_history(journal, key, newest, |it| {
-                is_kept |= live.has(it.place) && it.bytes == Some(*bytes);
-            })?;
-            if !is_kept {
+        // The value that it ends would have no name, if its new one has been discarded, is lost or never came.
+        for (key, bytes) in &tied.new_names {
+            if *bytes == UNKNOWN_NAME
+                || !(tied.words.contains_key(key)
+                    || self.has_arrived(journal, &tied, (key, *bytes))?)
+            {
                 return Err(Error::Conflict);
             }
         }
@@ -53,6 +59,120 @@ impl Owner<'_> {
             self.end_doubts(journal, key, Some(*save))?;
         }
         repeated.refusal.map_or(Ok(repeated.saves), Err)
+    }
+
+    /// The words that go with the `chosen` ones: the writes of their batches, and of earlier ones that they need.
+    fn implied<'a>(
+        &mut self,
+        journal: &Journal,
+        tied: &'a Tied,
+        chosen: &BTreeSet<&'a Key>,
+    ) -> Result<BTreeSet<&'a Key>> {
+        let (mut implied, mut batches) = (chosen.clone(), BTreeSet::new());
+        let mut open = Vec::from_iter(chosen.iter().copied());
+        while let Some(key) = open.pop() {
+            for tie in &tied.needs[key] {
+                match tie {
+                    Tie::Batch(last) if batches.insert(last) => {
+                        for member in self.unsettled_of_batch(journal, last)? {
+                            if let Some((its, word)) = tied.words.get_key_value(&member.key)
+                                && word.save == member.save
+                                && implied.insert(its)
+                            {
+                                open.push(its);
+                            }
+                        }
+                    }
+                    // What a successor has set aside names no batch. There a put under a freed name may be a later one.
+                    Tie::Word(its) if chosen.contains(key) && !implied.contains(its) => {
+                        if let Some(word) = tied.words.get(its)
+                            && tied.needs[its].contains(&Tie::Word(key.clone()))
+                            && !(word.vacates
+                                && self
+                                    .orphans_of(journal, its)?
+                                    .iter()
+                                    .any(|it| it.save == word.save && it.bytes.is_some()))
+                        {
+                            implied.insert(its);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(implied)
+    }
+
+    /// Whether repeating the word `save` beside `orphan` would end a value or an orphan of `key` that it had not ended.
+    fn has_unseen(
+        &mut self,
+        journal: &Journal,
+        (key, save): (&Key, &Head),
+        orphan: &Orphan,
+    ) -> Result<bool> {
+        if self.orphans_of(journal, key)?.iter().any(|it| it.device != orphan.device) {
+            return Ok(true);
+        }
+        let mut own = self.newest(journal, key)?;
+        let mut values = self.current(journal, key, own.clone(), Scope::Latest)?.0;
+        values.retain(|it| it.bytes.is_some());
+        if self.ties_set_aside(journal, save)?.is_some() {
+            return Ok(values.iter().any(|it| it.copy_of().is_none()));
+        }
+        own.retain(|it| journal.seat_at(it.place) == save.log.seat);
+        for value in values.iter().filter(|it| journal.seat_at(it.place) != save.log.seat) {
+            if !self.is_ended(
+                journal,
+                key,
+                &own,
+                (&value.target(journal), &journal.root.settled),
+            )? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a live write of `key` has the value of that length which the `tied` batches had put there.
+    fn has_arrived(
+        &mut self,
+        journal: &Journal,
+        tied: &Tied,
+        (key, bytes): (&Key, u64),
+    ) -> Result<bool> {
+        let puts = tied.puts.iter().filter(|it| it.0 == *key && it.1 == bytes);
+        let mut puts = Vec::from_iter(puts.map(|it| it.2));
+        if puts.is_empty() {
+            puts.extend(self.set_aside_of(journal, key)?.iter().map(|it| it.value.save));
+        }
+        let (newest, live, mut saves) =
+            (self.newest(journal, key)?, self.live(journal)?, Vec::new());
+        self.visit_history(journal, key, newest, |it| {
+            saves.extend((live.has(it.place) && it.bytes == Some(bytes)).then(|| it.head(journal)));
+        })?;
+        for save in &saves {
+            for put in &puts {
+                if self.have_same_value(journal, save, put)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether two puts can be read, and have the same contents.
+    fn have_same_value(&mut self, journal: &Journal, one: &Head, other: &Head) -> Result<bool> {
+        let mut index = 0;
+        loop {
+            match (self.chunk(journal, one, index), self.chunk(journal, other, index)) {
+                (Err(error @ Error::Disk(_)), _) | (_, Err(error @ Error::Disk(_))) => {
+                    return Err(error);
+                }
+                (Ok(None), Ok(None)) => return Ok(true),
+                (Ok(one), Ok(other)) if one == other => index += 1,
+                _ => return Ok(false),
+            }
+        }
     }
 
     /// The orphans of `key`, the latest first. Those that a successor has set aside come last.
@@ -77,14 +197,8 @@ impl Owner<'_> {
         else {
             return Ok(None);
         };
-        for index in (0..).take_while(|_| orphan.bytes.is_some()) {
-            match (self.chunk(journal, &save, index)?, self.chunk(journal, &orphan.save, index)) {
-                (None, Ok(None)) => break,
-                (_, Err(error @ Error::Disk(_))) => return Err(error),
-                (ours, Ok(its)) if ours == its => {}
-                _ => return Ok(None),
-            }
-        }
-        Ok(Some(save))
+        let is_same =
+            orphan.bytes.is_none() || self.have_same_value(journal, &save, &orphan.save)?;
+        Ok(is_same.then_some(save))
     }
 }

@@ -14,6 +14,9 @@ use crate::{Head, Key, Result, Scope};
 /// A key with more unsettled writes in one branch is read only once.
 const BUSY_WRITES_MIN: usize = 16;
 
+/// No value has this length. It marks one that has moved by a batch which never came, so its new name is unknown.
+pub(super) const UNKNOWN_NAME: u64 = u64::MAX;
+
 /// A key's last word.
 pub(in crate::node::owner) struct Word {
     pub save: Head,
@@ -29,6 +32,10 @@ pub(in crate::node::owner) struct Tied {
     pub groups: Vec<Group<Tie<Key>>>,
     /// The keys that those values may have ended up under, each with that length.
     pub new_names: Vec<(Key, u64)>,
+    /// The puts of the batches that no later write of that seat has replaced.
+    pub puts: Vec<(Key, u64, Head)>,
+    /// What each word needs directly.
+    pub needs: BTreeMap<Key, Vec<Tie<Key>>>,
 }
 
 /// A search through the unsettled writes of one seat.
@@ -38,8 +45,6 @@ struct Search {
     is_lone: bool,
     /// The lengths of the values that have moved.
     moved: Vec<u64>,
-    /// The puts of the batches that no later write of that seat has replaced.
-    puts: Vec<(Key, u64)>,
     tied: Tied,
 }
 
@@ -70,17 +75,22 @@ impl Owner<'_> {
         is_lone: bool,
         mut word_of: impl FnMut(&mut Self, &Key) -> Result<Option<Head>>,
     ) -> Result<Tied> {
-        let (moved, puts, tied) = Default::default();
-        let mut search = Search { seat: save.log.seat, is_lone, moved, puts, tied };
+        let (moved, tied) = Default::default();
+        let mut search = Search { seat: save.log.seat, is_lone, moved, tied };
         let groups = groups([Tie::Word(key.clone())].into_iter(), |tie| match tie {
             Tie::Word(its) => match if its == key { Some(save) } else { word_of(self, its)? } {
-                Some(save) => self.needs_of_word(journal, (its, save), &mut search),
+                Some(save) => {
+                    let needs = self.needs_of_word(journal, (its, save), &mut search)?;
+                    search.tied.needs.insert(its.clone(), needs.clone());
+                    Ok(needs)
+                }
                 None => Ok(Vec::new()),
             },
             Tie::Batch(last) => self.needs_of_batch(journal, last, &mut search),
         })?;
-        let Search { moved, puts, mut tied, .. } = search;
-        tied.new_names.extend(puts.into_iter().filter(|(_, bytes)| moved.contains(bytes)));
+        let Search { moved, mut tied, .. } = search;
+        let puts = tied.puts.iter().filter(|it| moved.contains(&it.1));
+        tied.new_names.extend(puts.map(|(key, bytes, _)| (key.clone(), *bytes)));
         Ok(Tied { groups, ..tied })
     }
 
@@ -106,8 +116,34 @@ impl Owner<'_> {
                 writes.extend(movers);
             }
         }
-        search.tied.words.insert(key.clone(), Word { save, vacates: writes.len() > 1 });
+        let is_stranded = writes.len() == 1 && self.spares_for_absent_batch(journal, key, &save)?;
+        search.tied.new_names.extend(is_stranded.then(|| (key.clone(), UNKNOWN_NAME)));
+        search
+            .tied
+            .words
+            .insert(key.clone(), Word { save, vacates: is_stranded || writes.len() > 1 });
         self.batches_of(journal, &writes)
+    }
+
+    /// Whether `save` leaves a value that still stands to a batch which this device does not hold.
+    fn spares_for_absent_batch(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        save: &Head,
+    ) -> Result<bool> {
+        let newest = self.newest(journal, key)?;
+        for spare in newest.iter().filter(|it| it.fact == save.fact).flat_map(Write::spares) {
+            if journal.find(&mut self.env.rows, &spare.batch)?.is_none()
+                && self
+                    .values_without(journal, key, save.log.seat)?
+                    .iter()
+                    .any(|it| it.fact == spare.value.fact)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn needs_of_batch(
@@ -127,7 +163,7 @@ impl Owner<'_> {
                 own.retain(|it| journal.seat_at(it.place) == search.seat);
                 let view = (&put, &journal.root.settled);
                 if movers.is_empty() && !self.is_ended(journal, &member.key, &own, view)? {
-                    search.puts.push((member.key.clone(), bytes));
+                    search.tied.puts.push((member.key.clone(), bytes, member.save));
                 }
                 needs.extend(self.batches_of(journal, &movers)?);
             }
