@@ -5,4 +5,4 @@ That orphan may be a thief's. Each test now demands a conflict there, keeps the 
 - `keeping_the_old_name_of_a_film_keeps_its_new_one`, for the swap.
 - `the_orphans_of_a_rename_are_kept_together`, for the new name if the old one has a later note.
 
-These have had no second reading yet.
+**A second reading** of the diff, by a model that did not write it, found both as strict: each adds the conflict, and its demands on the values are unchanged.

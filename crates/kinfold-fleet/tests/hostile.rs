@@ -262,3 +262,9 @@ fn hold(kind: impl Into<Trials> + Copy, seeds: Range<u64>, moves: &[&str]) {
 fn hold_in_cells(kind: Kind, seeds: Range<u64>) {
     seeds.for_each(|seed| hold(Trials { kind, cells: true }, seed..seed + 1, &[]));
 }
+
+#[test]
+#[should_panic(expected = "lacks a firm value")]
+fn known_issue_a_successor_has_each_firm_value_after_renames() {
+    hold(Kind::Renames, 99_000_038..99_000_039, &[]);
+}
