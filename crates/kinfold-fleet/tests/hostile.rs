@@ -264,7 +264,14 @@ fn hold_in_cells(kind: Kind, seeds: Range<u64>) {
 }
 
 #[test]
-#[should_panic(expected = "lacks a firm value")]
-fn known_issue_a_successor_has_each_firm_value_after_renames() {
-    hold(Kind::Renames, 99_000_038..99_000_039, &[]);
+fn a_successor_has_the_parked_value_of_a_key_that_was_renamed() {
+    [99_000_024, 99_000_038, 99_000_054]
+        .into_iter()
+        .for_each(|it| hold(Kind::Renames, it..it + 1, &[]));
+}
+
+#[test]
+#[should_panic(expected = "shows a value that is not firm")]
+fn known_issue_a_successor_shows_only_firm_values_after_renames() {
+    hold(Kind::Renames, 99_000_091..99_000_092, &[]);
 }

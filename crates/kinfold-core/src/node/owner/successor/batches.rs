@@ -276,7 +276,8 @@ impl Copying<'_, '_> {
     }
 
     fn plan_afresh(&mut self, key: &Key) -> Result<Plan> {
-        let shown = self.read(|owner, former| latest(owner, former, key))?;
+        let mut shown = self.read(|owner, former| latest(owner, former, key))?;
+        self.read(|owner, former| owner.add_parked_of(former, key, &mut shown))?;
         self.plan(key, shown)
     }
 

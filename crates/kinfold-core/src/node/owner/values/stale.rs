@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use super::parked::ParkedWrite;
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::{Entry, Key, Result, SaveState, Scope};
+use crate::{Entry, Key, Result, SaveState, Scope, Version};
 
 impl Owner<'_> {
     /// Up to `count` keys of all contexts that come after `after`, with whatever values are here.
@@ -25,6 +26,40 @@ impl Owner<'_> {
         self.add_parked(journal, entries, after, count)
     }
 
+    /// Adds to the `versions` of `key` its values that are parked behind damage.
+    pub(in crate::node::owner) fn add_parked_of(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        versions: &mut Vec<Version>,
+    ) -> Result<()> {
+        let puts = self.parked_puts_of(journal, key)?;
+        self.add_puts(journal, versions, puts)
+    }
+
+    fn add_puts(
+        &mut self,
+        journal: &Journal,
+        versions: &mut Vec<Version>,
+        puts: Vec<ParkedWrite>,
+    ) -> Result<()> {
+        for put in puts {
+            let state = match self.is_of_broken_batch(journal, put.save)? {
+                true => SaveState::Orphaned,
+                false => self.parked_state(journal, put.save.log)?.unwrap_or(SaveState::Pending),
+            };
+            // It replaces the earlier values of its log. Beside others, only the clocks are left to go by.
+            for held in std::mem::take(versions) {
+                let is_gone =
+                    held.save == put.save || self.is_later_in_log(journal, &put, held.save)?;
+                versions.extend((!is_gone).then_some(held));
+            }
+            let place = versions.iter().take_while(|held| held.saved_s > put.saved_s).count();
+            versions.splice(place..place, self.parked_version(journal, &put, state)?);
+        }
+        Ok(())
+    }
+
     /// Adds to a page of entries the values that are parked behind damage.
     fn add_parked(
         &mut self,
@@ -37,22 +72,7 @@ impl Owner<'_> {
             BTreeMap::from_iter(entries.into_iter().map(|it| (it.key.clone(), it.versions)));
         for (key, puts) in self.parked_puts(journal, after, count)? {
             let versions = all.entry(key).or_default();
-            for put in puts {
-                let state = match self.is_of_broken_batch(journal, put.save)? {
-                    true => SaveState::Orphaned,
-                    false => {
-                        self.parked_state(journal, put.save.log)?.unwrap_or(SaveState::Pending)
-                    }
-                };
-                // It replaces the earlier values of its log. Beside others, only the clocks are left to go by.
-                for held in std::mem::take(versions) {
-                    let is_gone =
-                        held.save == put.save || self.is_later_in_log(journal, &put, held.save)?;
-                    versions.extend((!is_gone).then_some(held));
-                }
-                let place = versions.iter().take_while(|held| held.saved_s > put.saved_s).count();
-                versions.splice(place..place, self.parked_version(journal, &put, state)?);
-            }
+            self.add_puts(journal, versions, puts)?;
         }
         let entries = all.into_iter().map(|(key, versions)| Entry { key, versions, more: false });
         Ok(entries.take(count).collect())

@@ -155,12 +155,25 @@ impl Owner<'_> {
         while found.len() < count
             && let Some(key) = keys.key(self, journal)?
         {
-            let mut puts = self.unreplaced(journal, &key, Some(Scope::Latest))?;
-            puts.retain(|write| write.bytes.is_some());
+            let puts = self.parked_puts_of(journal, &key)?;
             found.extend((!puts.is_empty()).then_some((key, puts)));
             keys.skip();
         }
         Ok(found)
+    }
+
+    /// Those of one key.
+    pub(in crate::node::owner) fn parked_puts_of(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<Vec<ParkedWrite>> {
+        if self.listed_catalog(journal)?.is_none() {
+            return Ok(Vec::new());
+        }
+        let mut puts = self.unreplaced(journal, key, Some(Scope::Latest))?;
+        puts.retain(|write| write.bytes.is_some());
+        Ok(puts)
     }
 
     /// The parked deletes of `key` that nothing replaces, whoever made them.
