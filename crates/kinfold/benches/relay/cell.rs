@@ -109,12 +109,13 @@ impl<'a> Cell<'a> {
     /// Kills the relay on trial if it runs, starts it, and waits until it has confirmed a save as a sure one.
     fn try_start(&self, trial: &str, running: Option<Process>, visited: &[Band]) -> Process {
         let (load, is_over) = (&self.bench.load, &AtomicBool::new(false));
-        let new_band = || {
+        // A puppet saves without asking first, so only the relay that has confirmed its founding surely has that.
+        let new_band = |index: usize| {
             let (band, call) = Band::found(below(u64::MAX), JOURNALS);
-            load.make(&self.contact(0), call);
+            load.make(&self.contact(index % 2), call);
             band
         };
-        let (mut probe, bands) = (new_band(), (0..PHONES).map(|_| new_band()).collect_vec());
+        let (mut probe, bands) = (new_band(0), (0..PHONES).map(new_band).collect_vec());
         let phone = |(index, mut band): (usize, Band)| {
             let (contact, mut waits) = (self.contact(index % 2), Vec::new());
             for turn in (0..JOURNALS).cycle() {
