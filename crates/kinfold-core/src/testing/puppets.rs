@@ -52,9 +52,13 @@ pub struct Band {
     journals: Vec<Journal>,
 }
 
+type Seats = Arc<[SigningSecret; DEVICES + GUARDIANS]>;
+
 #[derive(Clone)]
 struct Journal {
     id: JournalId,
+    /// The secrets of its seats. Expanding one costs as much as a signature, so they are kept.
+    seats: Seats,
     tip: Option<(Head, Signature)>,
     /// What each guardian has fetched.
     held: [Option<Head>; GUARDIANS],
@@ -73,8 +77,8 @@ pub struct Call {
     fetches: BTreeMap<JournalId, Fetch>,
     refused: Vec<JournalId>,
     retry_ms: u32,
-    /// For each journal: the guardian's place, the head that it will hold, and the receipt's version.
-    unsigned: Vec<(JournalId, usize, Head, u64)>,
+    /// For each journal: its seats, the guardian's place, the head that it will hold, and the receipt's version.
+    unsigned: Vec<(JournalId, Seats, usize, Head, u64)>,
     /// What it gives once it has fetched, how many of those this link has carried, and how many are yet to be saved.
     gifts: Vec<(JournalId, Message)>,
     given: usize,
@@ -96,10 +100,11 @@ impl Band {
         let found = |index: usize| {
             let founder = secret(&(number, index));
             let id = JournalId::of(SeatKey(founder.public()));
-            let seats = phones.iter().enumerate().map(|(place, phone)| {
-                let (secret, key) = (secret(&(id, place)), PeerKey(*phone));
+            let secrets: Seats = Arc::new(std::array::from_fn(|place| secret(&(id, place))));
+            let seats = phones.iter().zip(&*secrets).map(|(phone, secret)| {
+                let key = PeerKey(*phone);
                 let card = Card { name: String::new(), contact: Contact { key, address: None } };
-                let (key, seal) = (SeatKey(secret.public()), secret.seal_key());
+                let (key, seal) = (SeatKey(secret.public()), secret.clone().seal_key());
                 Seat { key, seal, card: SeatCard::Clear(card) }
             });
             let mut devices = Vec::from_iter(seats);
@@ -114,7 +119,7 @@ impl Band {
             };
             genesis.signature = founder.sign(&Hash(genesis.identity().0));
             call.gifts.push((id, Message::Commit(0, Box::new(Beginning::Genesis(genesis)))));
-            Journal { id, tip: None, held: [None; GUARDIANS] }
+            Journal { id, seats: secrets, tip: None, held: [None; GUARDIANS] }
         };
         let journals = (0..journals).map(found).collect();
         call.give(0);
@@ -152,6 +157,11 @@ impl Band {
         call
     }
 
+    /// The key with which one of its guardians connects, or else its devices.
+    pub fn phone(&self, guardian: Option<usize>) -> SigningSecret {
+        phone(self.number, guardian.map_or(0, |guardian| DEVICES + guardian))
+    }
+
     /// Has a guardian hold all facts.
     pub fn note_held(&mut self, guardian: usize) {
         for Journal { tip, held, .. } in &mut self.journals {
@@ -168,9 +178,9 @@ impl Band {
     /// relay must check and store the receipts of each higher `round`.
     pub fn rehearse(&self, guardian: usize, round: u64) -> Call {
         let mut call = Call::new(phone(self.number, DEVICES + guardian));
-        for Journal { id, tip, held } in &self.journals {
+        for Journal { id, seats, tip, held } in &self.journals {
             let Some(tip) = *tip else { continue };
-            call.unsigned.push((*id, DEVICES + guardian, tip.0, tip.0.seq + round));
+            call.unsigned.push((*id, seats.clone(), DEVICES + guardian, tip.0, tip.0.seq + round));
             call.fetches.insert(*id, Fetch { held: held[guardian], next: 0, tip });
             call.refused.push(*id);
         }
@@ -195,7 +205,7 @@ impl Journal {
             signature: Signature::NONE,
         };
         let tip = Head { log: LOG, seq: run.last(), fact: run.ids(id)[run.bodies.len() - 1] };
-        run.signature = secret(&(id, 0usize)).sign(&tip.digest(id));
+        run.signature = self.seats[0].sign(&tip.digest(id));
         self.tip = Some((tip, run.signature));
         (id, Message::Run(run))
     }
@@ -329,11 +339,11 @@ impl Call {
     }
 
     fn sign(&mut self) {
-        for (id, place, head, version) in self.unsigned.drain(..) {
-            let (seat, heads) = (secret(&(id, place)), vec![head]);
+        for (id, seats, place, head, version) in self.unsigned.drain(..) {
+            let (seat, heads) = (&seats[place], vec![head]);
             let body = Body::Receipt { logs: Logs::Main, heads };
             let receipt = Statement::new(SeatKey(seat.public()), 0, version, body);
-            self.gifts.push((id, Message::Statement(receipt.sign(id, &seat))));
+            self.gifts.push((id, Message::Statement(receipt.sign(id, seat))));
         }
     }
 

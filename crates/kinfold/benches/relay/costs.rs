@@ -24,7 +24,7 @@ const EVICT_EVERY: Duration = Duration::from_secs(2);
 pub const PEAK_SAVES_PER_S: usize = size(1_389, 100);
 const TRIAL_S: usize = size(30, 1);
 /// The saves of ten wakes of devices, which are five on average.
-const WAKE_SAVES: [usize; 10] = [3, 3, 3, 3, 3, 3, 3, 3, 3, 23];
+pub const WAKE_SAVES: [usize; 10] = [3, 3, 3, 3, 3, 3, 3, 3, 3, 23];
 /// A guardian's usual wake finds this many uploads in each journal, with this many facts each.
 const NEW_UPLOADS: usize = 3;
 const UPLOAD_FACTS: usize = 5;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::net::record::{Header, Kind};
@@ -25,8 +25,24 @@ const REDIAL_MS: u64 = 200;
 const CROWD_MS: u64 = 30_000;
 const BUSY_MS: u32 = 500;
 const PING: Duration = Duration::from_secs(3);
-/// The saves of one wake are spread over this time.
 const SAVING: Duration = Duration::from_millis(size(6_000, 60));
+
+/// The times of one call.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub start: Instant,
+    /// Its saves are spread over this time.
+    pub saving: Duration,
+    pub bytes_per_s: u32,
+    /// It drops a link on which it has waited for this long.
+    pub silence: Duration,
+}
+
+impl From<Instant> for Pace {
+    fn from(start: Instant) -> Self {
+        Self { start, saving: SAVING, bytes_per_s: u32::MAX, silence: Duration::MAX }
+    }
+}
 
 pub struct Load {
     pub runtime: Runtime,
@@ -94,34 +110,56 @@ pub async fn make(relay: &Contact, call: Call) -> (Duration, Counters) {
 pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Duration, Counters) {
     let (start, credentials) = (Instant::now(), Credentials::new(&call.phone));
     let (rank, mut failures) = (call.dial_rank(below(256) as u8), 0);
+    let pace = Pace { bytes_per_s, ..Pace::from(start) };
     loop {
-        let wait_ms = match timeout(DIAL, connect(&credentials, relay, rank)).await {
-            Ok(Ok(mut socket)) => {
-                let ended = converse(&mut socket, &mut call, start, bytes_per_s).await;
+        let pause = match dial(connect(&credentials, relay, rank)).await {
+            Ok(mut socket) => {
+                let ended = converse(&mut socket, &mut call, pace, || {}).await;
                 if ended.is_ok() && call.turned_away_ms().is_none() {
                     return (start.elapsed(), call.counters);
                 }
-                let wait_ms = call.turned_away_ms().map_or(REDIAL_MS / 2, u64::from);
-                call.link_again(start.elapsed().as_millis() as u64);
+                assert!(!ended.as_ref().is_err_and(is_wrong_answer), "{ended:?}");
                 failures = 0;
-                wait_ms + below(2 * wait_ms)
+                pause_after_link(&mut call, start)
             }
-            Ok(Err(error)) if fault(&error) == Cause::Busy => CROWD_MS + below(2 * CROWD_MS),
-            _ => {
-                let wait_ms = REDIAL_MS << failures.min(5);
-                failures += 1;
-                wait_ms / 2 + below(wait_ms / 2)
-            }
+            Err(error) => pause_after_dial(&error, &mut failures),
         };
-        sleep(Duration::from_millis(wait_ms)).await;
+        sleep(pause).await;
     }
+}
+
+/// Gives up on a dial when a phone would.
+pub async fn dial(connect: impl Future<Output = io::Result<Socket>>) -> io::Result<Socket> {
+    timeout(DIAL, connect).await?
+}
+
+/// How long a phone stays away after a dial has failed.
+pub fn pause_after_dial(error: &io::Error, failures: &mut u32) -> Duration {
+    if fault(error) == Cause::Busy {
+        return Duration::from_millis(CROWD_MS + below(2 * CROWD_MS));
+    }
+    let wait_ms = REDIAL_MS << (*failures).min(5);
+    *failures += 1;
+    Duration::from_millis(wait_ms / 2 + below(wait_ms / 2))
+}
+
+/// Readies a call whose link has ended for the next one, and returns how long it stays away.
+pub fn pause_after_link(call: &mut Call, start: Instant) -> Duration {
+    let wait_ms = call.turned_away_ms().map_or(REDIAL_MS / 2, u64::from);
+    call.link_again(start.elapsed().as_millis() as u64);
+    Duration::from_millis(wait_ms + below(2 * wait_ms))
+}
+
+/// Whether [`converse`] ended because the relay said what it must not.
+pub fn is_wrong_answer(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidInput
 }
 
 /// Makes a call on one link, which then stays open and idle for as long as the result is kept.
 pub async fn hold(relay: &Contact, mut call: Call) -> AbortOnDropHandle<io::Result<()>> {
     let credentials = Credentials::new(&call.phone);
     let mut socket = connect(&credentials, relay, call.dial_rank(0)).await.unwrap();
-    converse(&mut socket, &mut call, Instant::now(), u32::MAX).await.unwrap();
+    converse(&mut socket, &mut call, Instant::now().into(), || {}).await.unwrap();
     assert!(call.is_over(), "the relay has turned a phone away");
     AbortOnDropHandle::new(tokio::spawn(async move {
         let mut pings = true;
@@ -139,11 +177,12 @@ pub fn below(end: u64) -> u64 {
     getrandom::u64().unwrap() % end.max(1)
 }
 
-async fn converse(
+/// Goes on with a call until it is over or turned away, and calls `saved` after each single save.
+pub async fn converse(
     socket: &mut Socket,
     call: &mut Call,
-    start: Instant,
-    bytes_per_s: u32,
+    Pace { start, saving, bytes_per_s, silence }: Pace,
+    mut saved: impl FnMut(),
 ) -> io::Result<()> {
     let now_ms = || start.elapsed().as_millis() as u64;
     let (mut record, mut owes_ping, mut refusals) = (Vec::new(), false, 0);
@@ -153,8 +192,9 @@ async fn converse(
         let pings = std::mem::take(&mut owes_ping) || call.retry_ms().is_some();
         send(socket, call.take_frames(now_ms()), pings).await?;
         if let Some(share) = call.next_save() {
-            sleep(SAVING.mul_f64(share).saturating_sub(start.elapsed())).await;
+            sleep_until((start + saving.mul_f64(share)).into()).await;
             call.save_next(now_ms());
+            saved();
             continue;
         }
         if let Some(retry_ms) = call.retry_ms() {
@@ -165,7 +205,8 @@ async fn converse(
             call.ask_again(now_ms());
             continue;
         }
-        let Header { kind, bytes } = Header::read(socket, FRAME_BYTES_MAX).await?;
+        let Header { kind, bytes } =
+            timeout(silence, Header::read(socket, FRAME_BYTES_MAX)).await??;
         record.resize(bytes, 0);
         let mut arrived = 0;
         while bytes - arrived > step_left {
@@ -177,7 +218,9 @@ async fn converse(
         }
         step_left -= socket.read_exact(&mut record[arrived..]).await?;
         match kind {
-            Kind::Frame => call.receive(&record, now_ms()).unwrap(),
+            Kind::Frame => call
+                .receive(&record, now_ms())
+                .map_err(|it| io::Error::new(io::ErrorKind::InvalidInput, it))?,
             _ => owes_ping = true,
         }
     }

@@ -8,6 +8,7 @@
 //!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [CELLS]]]
 //!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM
 //!     cargo bench -p kinfold --bench relay -- burst GUARDIANS PROGRAM
+//!     cargo bench -p kinfold --bench relay -- ceiling PROGRAM [SETTING=VALUE...]
 //!     cargo bench -p kinfold --bench relay -- cell [MAILBOXES [FACTS_IN_EACH [FOLDER]]]
 //!     cargo bench -p kinfold --bench relay -- backup [MAILBOXES [FACTS_IN_EACH]]
 //!     cargo bench -p kinfold --bench relay -- crowd [DEVICES]
@@ -21,6 +22,7 @@
 
 mod bare;
 mod burst;
+mod ceiling;
 mod cell;
 mod costs;
 mod load;
@@ -114,6 +116,11 @@ fn main() {
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+    if let [word, program, settings @ ..] = &arguments[..]
+        && word == "ceiling"
+    {
+        return ceiling::run(program.as_ref(), settings, folder.path(), &cores);
+    }
     if let [word, guardians, program] = &arguments[..]
         && word == "burst"
     {

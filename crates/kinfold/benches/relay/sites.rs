@@ -31,7 +31,7 @@ pub struct Sites {
 impl Sites {
     /// A relative path starts from the workspace. The relays beyond three for each cell only forward.
     pub fn start(program: &Path, dir: PathBuf, cells: usize, relays: usize) -> Self {
-        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
+        let program = in_workspace(program);
         let mut command = Command::new(&program);
         command.args(["fleet", "sites", "--until-stdin-ends"]).arg(&dir);
         command.args(["--cells", &cells.to_string(), "--relays", &relays.to_string()]);
@@ -163,6 +163,10 @@ impl Sites {
         psql.env("PGPASSWORD", text("/authentication/superuser/password"));
         assert!(psql.args(["-qX", "-c", "vacuum", "-c", "checkpoint"]).status().unwrap().success());
     }
+}
+
+pub fn in_workspace(path: &Path) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
 }
 
 impl Drop for Sites {
