@@ -197,6 +197,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [What a phone costs outside its core](outside-the-core.md)
 - [What got worse in 0.8.0, and why](what-got-worse.md)
 - [Cells at scale](cells-at-scale.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Where a recovery's time goes after ten years](recovery-in-year-ten.md)
 
 ## The code's shape
