@@ -53,7 +53,7 @@ The audit found no violation in 311,474 acknowledged facts, 48,994 wakes and 126
 | `busy` answers a second | 200 | 410 | **3,800** |
 
 - Relays mostly began to say `busy` once about three cores were withheld. Two that were slow only briefly recovered within 20 s of getting their cores back.
-- **Nothing moves the load.** Every relay held 62,000 to 64,000 links. In one cell, a relay said `busy` 4,600 times a second for the whole load, and its twins never did. Two relays can carry a cell, as the next section shows.
+- **Nothing moves the load.** Every relay held 62,000 to 64,000 links. In one cell, a relay said `busy` 4,600 times a second on average, and its twins never did. Two relays can carry a cell, as the next section shows.
 - In the cell with one slow and one middling relay, the fast one said `busy` too, since it needs a twin.
 - A slow relay has more threads waiting for locks than for cores. We guess that a holder loses its core, and the others queue behind it. Which locks they are was not measured.
 - A guardian's 30 journals are in all cells, so every guardian meets each slow cell.
