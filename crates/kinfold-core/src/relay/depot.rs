@@ -184,6 +184,11 @@ pub trait Depot: Send + Sync {
         Losses::default()
     }
 
+    /// Whether that would return any.
+    fn has_losses(&self) -> bool {
+        false
+    }
+
     /// How many mailboxes have rows.
     fn mailbox_count(&self) -> Result<u64, DiskError>;
 
@@ -308,6 +313,10 @@ impl Depot for StoreDepot {
 
     fn take_losses(&self) -> Losses {
         std::mem::take(&mut lock(&self.0).losses)
+    }
+
+    fn has_losses(&self) -> bool {
+        lock(&self.0).losses != Losses::default()
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {

@@ -4,11 +4,12 @@
 //! caught up with both twins. A disk on which no relay has been sure is *new*, and so is a mailbox that was damaged.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, MutexGuard};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::new_disks::WriteOff;
+use super::standing::Standing;
 use super::wire::Origin;
 use super::{Site, State, TwinEnd, TwinLane, Twins};
 use crate::ids::{decode, encode};
@@ -16,7 +17,7 @@ use crate::layout::Partition;
 use crate::limits::TWIN_DAMAGED_MAX;
 use crate::relay::alone::{Alone, NOBODY};
 use crate::relay::stake::{Stake, Tick};
-use crate::relay::{Bin, Mailboxes, lock};
+use crate::relay::{Bin, Losses, Mailboxes, lock};
 use crate::{Hash, JournalId, Result, Time};
 
 /// What a relay of a cell knows of its own disk, or of one mailbox on it. The least comes first.
@@ -41,7 +42,7 @@ pub(super) struct Disk {
     pub write_off: Option<WriteOff>,
     founding: Founding,
     /// The run of the process, as of the last look. It changes when the machine may have been resumed from a snapshot.
-    run: Option<u64>,
+    pub run: Option<u64>,
 }
 
 /// What a disk knows of its cell's first disks, each of which has a random number.
@@ -157,6 +158,13 @@ impl State {
         self.fail_rounds_of(id);
     }
 
+    pub(super) fn note_losses(&mut self, losses: Losses, tick: impl Fn() -> Tick) {
+        losses.mailboxes.iter().for_each(|id| self.note_damage(*id, tick()));
+        if losses.has_unnamed {
+            self.start_again(Certainty::New, tick());
+        }
+    }
+
     fn fail_rounds_of(&mut self, id: JournalId) {
         self.rounds.fail(id);
         self.twins.values_mut().for_each(|twin| twin.forget_mailbox(id));
@@ -221,33 +229,31 @@ impl Mailboxes {
     /// Whether the answer to a question that has `passed` its round may lack something that was confirmed.
     pub(in crate::relay) fn doubts(&self, id: JournalId, passed: Passed) -> bool {
         let Some(twins) = &self.twins else { return false };
-        let state = self.reviewed_state(twins);
-        let damage = state.disk.damaged.get(&id);
+        let is_damaged = || {
+            let state = self.reviewed_state(twins);
+            state.restarted_at > passed.came_at
+                || state.disk.damaged.get(&id).is_some_and(|it| it.noted_at > passed.came_at)
+        };
+        let standing = self.reviewed_standing(twins);
         passed.is_doubted
-            || state.restarted_at.max(state.awaited_at) > passed.came_at
-            || self.awaits_imports()
-            || damage.is_some_and(|it| it.noted_at > passed.came_at)
+            || standing.doubts_before > passed.came_at
+            || (standing.has_damage && is_damaged())
     }
 
     /// Ask it both before and after reading what a twin is told of the mailbox, and tell it the lower.
     pub(super) fn certainty_of(&self, id: JournalId) -> Certainty {
-        let of = |twins| self.reviewed_state(twins).disk.certainty_of(id);
+        let of = |twins| match self.reviewed_standing(twins) {
+            Standing { has_damage: false, certainty, .. } => certainty,
+            _ => self.reviewed_state(twins).disk.certainty_of(id),
+        };
         self.twins.as_ref().map(of).unwrap_or_default()
-    }
-
-    /// The state, once it has taken account of what the depot has lost.
-    pub(super) fn reviewed_state<'a>(&self, twins: &'a Twins) -> MutexGuard<'a, State> {
-        let mut state = twins.state();
-        let losses = twins.depot.take_losses();
-        losses.mailboxes.iter().for_each(|id| state.note_damage(*id, self.tick()));
-        if losses.has_unnamed {
-            state.start_again(Certainty::New, self.tick());
-        }
-        state
     }
 
     /// A machine that has stood still for long may have been resumed from an old snapshot, with its memory.
     pub(super) fn notice_resumption(&self, twins: &Twins, now: Time) {
+        if twins.standing().run == Some(self.resumptions(now)) {
+            return;
+        }
         let (run, mut state) = (self.resumptions(now), twins.state());
         if state.disk.run.replace(run).is_some_and(|before| before != run) {
             state.start_again(Certainty::Unsure, self.tick());
@@ -291,7 +297,7 @@ impl Mailboxes {
             if state.disk.damaged.get(&id).is_some_and(|it| it.noted_at == noted_at) {
                 state.disk.damaged.remove(&id);
                 if !has_ended {
-                    let refill = Some(state.rounds.join(id));
+                    let refill = Some(state.rounds.next.join(id));
                     state.disk.damaged.insert(id, Damage { noted_at, refill, has_ended });
                     drop(state);
                     self.urge_round();

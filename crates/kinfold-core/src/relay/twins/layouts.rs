@@ -7,6 +7,7 @@ use super::{Membership, State, TwinEnd, TwinLane, Twins};
 use crate::layout::{Custody, Layout, Partition};
 use crate::limits::TWIN_DROPS_MAX;
 use crate::relay::Mailboxes;
+use crate::relay::stake::Tick;
 use crate::{JournalId, Result, Time};
 
 impl Membership {
@@ -29,6 +30,9 @@ impl State {
         for twin in self.peers() {
             twin.catching_up = Default::default();
             TwinLane::ALL.into_iter().for_each(|lane| twin.end_link(lane, TwinEnd::NewLayout));
+        }
+        if membership.layout.awaited().next().is_some() {
+            self.awaited_at = Tick::MAX;
         }
         self.moves.enter(membership);
         self.disk.damaged.retain(|id, _| self.moves.is_shared_by_twins(Partition::of(&id.0)));

@@ -108,26 +108,35 @@ impl TwinLink {
             self.close(TwinEnd::Malformed);
         }
         self.relay.twins.iter().for_each(|twins| self.relay.notice_resumption(twins, now));
-        self.with_twin(|twin| twin.links.get_mut(&self.lane).map(|it| it.quiet_ms = None));
-        let mut settled = Settled::default();
+        let (mut is_greeted, mut replies, mut settled) =
+            (self.note_heard(), Vec::new(), Settled::default());
         while !frame.is_empty() && self.end().is_none() {
-            let (whole, is_greeted) = (frame, self.with_twin(|it| it.is_greeted(self.lane)));
-            match (TwinMessage::take(&mut frame), is_greeted) {
-                (Some(TwinMessage::Hello(hello, origin, generation)), Some(false)) => {
-                    self.on_hello(hello, (origin, generation), now)
+            let whole = frame;
+            let message = TwinMessage::take(&mut frame);
+            match &message {
+                _ if !is_greeted || self.lane != TwinLane::Rounds => {}
+                Some(TwinMessage::Holds(holds)) => {
+                    replies.push(*holds);
+                    continue;
                 }
-                (Some(TwinMessage::Holds(holds)), Some(true)) if self.lane == TwinLane::Rounds => {
-                    settled.join(self.on_holds(holds, now))
-                }
-                (Some(message), Some(true)) => match (message.mailbox(), self.lane) {
-                    (Some(id), TwinLane::Rounds) => {
-                        lock(&self.inflow).add(id, &whole[..whole.len() - frame.len()])
+                other => {
+                    if let Some(id) = other.as_ref().and_then(TwinMessage::mailbox) {
+                        lock(&self.inflow).add(id, &whole[..whole.len() - frame.len()]);
+                        continue;
                     }
-                    _ => self.handle(message, now)?,
-                },
+                }
+            }
+            settled.join(self.on_holds(&std::mem::take(&mut replies), now));
+            match (message, is_greeted) {
+                (Some(TwinMessage::Hello(hello, origin, generation)), false) => {
+                    self.on_hello(hello, (origin, generation), now);
+                    is_greeted = self.note_heard();
+                }
+                (Some(message), true) => self.handle(message, now)?,
                 _ => self.close(TwinEnd::Malformed),
             }
         }
+        settled.join(self.on_holds(&replies, now));
         if self.lane == TwinLane::Bulk {
             self.give(now)?;
             self.catch_up(now)?;
@@ -195,6 +204,15 @@ impl TwinLink {
 
     pub(super) fn with_twin<T>(&self, work: impl FnOnce(&mut Twin) -> T) -> Option<T> {
         self.with_state(|_, state| state.peer(self.peer).map(work))?
+    }
+
+    /// Returns whether the twin's greeting has come.
+    fn note_heard(&self) -> bool {
+        let note = |outbox: &mut Outbox| {
+            outbox.quiet_ms = None;
+            outbox.is_greeted
+        };
+        self.with_twin(|twin| twin.links.get_mut(&self.lane).is_some_and(note)) == Some(true)
     }
 
     fn open(&self, revision: Revision, waker: Option<Waker>, now: Time) -> Result<(), TwinEnd> {

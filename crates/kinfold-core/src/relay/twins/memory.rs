@@ -29,6 +29,6 @@ impl Mailboxes {
 
     /// Whether its twins are filling an empty disk, to which all is news.
     pub(in crate::relay) fn has_new_disk(&self) -> bool {
-        self.twins.as_ref().is_some_and(|it| it.state().disk.certainty == Certainty::New)
+        self.twins.as_ref().is_some_and(|it| it.standing().certainty == Certainty::New)
     }
 }

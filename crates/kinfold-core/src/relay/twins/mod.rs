@@ -15,6 +15,7 @@
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
 //! | `backups/` | Taking mailboxes out for the operator, and merging them in |
+//! | `standing.rs` | What any thread may read of the state without its lock |
 //! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
@@ -41,6 +42,7 @@ mod reach;
 mod rounds;
 mod spans;
 mod spells;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -49,7 +51,7 @@ mod write_offs;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +103,8 @@ pub(super) struct Twins {
     pub depot: Alone,
     pub write_offs: write_offs::WriteOffs,
     state: Mutex<State>,
+    published: standing::Published,
+    next_round: rounds::Next,
     /// Held by the thread that writes the disk's note.
     saving_note: Mutex<()>,
     has_changed: AtomicBool,
@@ -130,7 +134,7 @@ struct State {
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
     restarted_at: Tick,
     evicted_at: Tick,
-    /// When it last worked under a layout that awaited an import, unless it still does.
+    /// When it last worked under a layout that awaited an import. While it does, that lies ahead of all ticks.
     awaited_at: Tick,
     /// Whether its disk was full at the last review.
     is_full: bool,
@@ -188,15 +192,18 @@ impl Twins {
         let mut state = State { twins, disk, saved_note, ..State::default() };
         state.moves.arrived = state.saved_arrival();
         state.enter(&membership);
+        let (next_round, published) = (state.rounds.next.clone(), Default::default());
         let (membership, state) = (RwLock::new(membership), Mutex::new(state));
         let (saving_note, has_changed, cut_off_ms) =
             (Mutex::new(()), false.into(), u64::MAX.into());
         let (returns, are_others_short, was_in_sure_pair, is_first_start) = Default::default();
-        Self {
+        let twins = Self {
             membership,
             depot,
             write_offs,
             state,
+            published,
+            next_round,
             saving_note,
             has_changed,
             cut_off_ms,
@@ -204,7 +211,10 @@ impl Twins {
             are_others_short,
             was_in_sure_pair,
             is_first_start,
-        }
+        };
+        // That publishes the first standing.
+        drop(twins.state());
+        twins
     }
 
     /// Whether its phones are better off with another relay.
@@ -220,10 +230,6 @@ impl Twins {
     /// Says that the digest of a mailbox has changed in the depot's index.
     pub fn note_change(&self) {
         self.has_changed.store(true, Relaxed);
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.state)
     }
 }
 

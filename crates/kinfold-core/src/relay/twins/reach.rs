@@ -63,8 +63,7 @@ impl Mailboxes {
 
     /// Whether both twins are known to understand what came with `revision`.
     pub(in crate::relay) fn twins_know(&self, revision: Revision) -> bool {
-        let knows = |twin: &Twin| twin.revision >= Some(revision);
-        self.twins.as_ref().is_none_or(|twins| twins.state().twins.values().all(knows))
+        self.twins.as_ref().is_none_or(|twins| twins.standing().revision >= Some(revision))
     }
 
     /// Whether this relay and a twin in reach are sure, if it has twins. That may be a moment old, so no answer rests on it.

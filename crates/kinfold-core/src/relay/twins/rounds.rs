@@ -7,20 +7,23 @@
 //! That makes an answer current only if both relays are sure. Otherwise the stake waits for the third as well.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use super::fills::Fill;
 use super::pulls::Cause;
 use super::wire::{Goods, Holds, Offer, TwinMessage};
-use super::{Certainty, Site, State, Twin, TwinLane, TwinLink};
+use super::{Certainty, Site, State, Twin, TwinLane, TwinLink, Twins};
 use crate::ids::encode_into;
+use crate::layout::Custody;
 use crate::limits::TWIN_FRAME_BYTES_FULL;
 use crate::relay::stake::{Outcome, Settled, Stake};
-use crate::relay::{CELL_WAIT_MS, Mailboxes};
+use crate::relay::{CELL_WAIT_MS, Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
 /// By then each phone that waited for a round has heard `busy`.
 const GIVE_UP_MS: u64 = 2 * CELL_WAIT_MS;
+/// That many fit any frame.
+const REPLIES_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Rounds {
@@ -29,12 +32,15 @@ pub(super) struct Rounds {
     synced: u64,
     /// The last that began while its disk was new.
     new_until: u64,
-    /// The mailboxes in the next round.
-    next: BTreeMap<JournalId, Arc<Stake>>,
+    pub next: Next,
     /// Those in the round that is being synced.
     syncing: Vec<JournalId>,
     open: BTreeMap<JournalId, Open>,
 }
+
+/// The mailboxes in the next round. Their lock is taken after that of the [`State`], or without it.
+#[derive(Clone, Default)]
+pub(super) struct Next(Arc<Mutex<BTreeMap<JournalId, Arc<Stake>>>>);
 
 /// A mailbox with stakes in rounds that have begun.
 #[derive(Default)]
@@ -78,14 +84,20 @@ impl Progress {
     }
 }
 
+impl Next {
+    /// The mailbox's stake in it.
+    pub fn join(&self, id: JournalId) -> Arc<Stake> {
+        lock(&self.0).entry(id).or_default().clone()
+    }
+
+    fn take(&self) -> BTreeMap<JournalId, Arc<Stake>> {
+        std::mem::take(&mut lock(&self.0))
+    }
+}
+
 impl Rounds {
     pub fn last_begun(&self) -> u64 {
         self.begun
-    }
-
-    /// The mailbox's stake in the next round.
-    pub fn join(&mut self, id: JournalId) -> Arc<Stake> {
-        self.next.entry(id).or_default().clone()
     }
 
     pub fn note_end_of_newness(&mut self) {
@@ -98,7 +110,7 @@ impl Rounds {
 
     /// Puts each mailbox that still waits in the next round too. Returns whether there are any.
     pub fn repeat_open(&mut self) -> bool {
-        self.open.keys().for_each(|id| _ = self.next.entry(*id).or_default());
+        self.open.keys().for_each(|id| drop(self.next.join(*id)));
         !self.open.is_empty()
     }
 
@@ -108,14 +120,15 @@ impl Rounds {
 
     /// Fails all stakes of a mailbox that has lost what they stand for.
     pub fn fail(&mut self, id: JournalId) {
+        let next = lock(&self.next.0).remove(&id);
         let sent = self.open.remove(&id).into_iter().flat_map(|open| open.stakes);
-        let stakes = sent.map(|sent| sent.stake).chain(self.next.remove(&id));
+        let stakes = sent.map(|sent| sent.stake).chain(next);
         stakes.for_each(|stake| drop(stake.settle(Outcome::Unknown)));
     }
 
     /// The same for all mailboxes.
     pub fn fail_all(&mut self) {
-        let ids = Vec::from_iter(self.open.keys().chain(self.next.keys()).copied());
+        let ids = Vec::from_iter(self.open.keys().chain(lock(&self.next.0).keys()).copied());
         ids.into_iter().for_each(|id| self.fail(id));
     }
 
@@ -131,18 +144,19 @@ impl Rounds {
     fn put_off(&mut self, id: JournalId) {
         let stakes = self.open.get_mut(&id).into_iter().flat_map(|open| &mut open.stakes);
         stakes.filter(|it| it.round == self.begun).for_each(|it| it.round += 1);
-        self.next.entry(id).or_default();
+        self.next.join(id);
     }
 
     fn begin(&mut self, now: Time) -> (u64, BTreeMap<JournalId, Arc<Stake>>) {
         self.begun += 1;
-        for (id, stake) in &self.next {
+        let next = self.next.take();
+        for (id, stake) in &next {
             stake.note_sent();
             let sent = Sent { round: self.begun, at_ms: now.monotonic_ms, stake: stake.clone() };
             self.open.entry(*id).or_default().stakes.push_back(sent);
         }
-        self.syncing.extend(self.next.keys());
-        (self.begun, std::mem::take(&mut self.next))
+        self.syncing.extend(next.keys());
+        (self.begun, next)
     }
 }
 
@@ -255,14 +269,17 @@ impl State {
 impl Mailboxes {
     /// The mailbox's stake in the next round, if this relay is one of a cell. It needs no lock.
     pub(in crate::relay) fn join_round(&self, id: JournalId) -> Option<Arc<Stake>> {
-        let stake = self.twins.as_ref()?.state().rounds.join(id);
+        let stake = self.twins.as_ref()?.next_round.join(id);
         self.urge_round();
         Some(stake)
     }
 
     /// Whether a round of that mailbox can end, as far as the layout goes.
     pub(in crate::relay) fn ends_rounds_of(&self, id: JournalId) -> bool {
-        self.twins.as_ref().is_some_and(|twins| twins.state().moves.needed_certainty(id).is_some())
+        self.twins.as_ref().is_some_and(|twins| {
+            twins.membership().custody(&id.0) == Custody::Held
+                || twins.state().moves.needed_certainty(id).is_some()
+        })
     }
 
     /// Sends the twins the round that a commit is about to sync.
@@ -309,8 +326,11 @@ impl Mailboxes {
         let Some(twins) = &self.twins else { return };
         let mut state = twins.state();
         for twin in state.twins.values_mut() {
-            for holds in std::mem::take(&mut twin.syncing) {
-                twin.send(TwinLane::Rounds, &TwinMessage::Holds(holds));
+            let mut replies = Vec::new();
+            for some in std::mem::take(&mut twin.syncing).chunks(REPLIES_AT_ONCE) {
+                some.iter().for_each(|it| encode_into(&mut replies, &TwinMessage::Holds(*it)));
+                twin.send_encoded(TwinLane::Rounds, &replies);
+                replies.clear();
             }
         }
         state.rounds.synced = state.rounds.begun;
@@ -321,13 +341,28 @@ impl Mailboxes {
 }
 
 impl TwinLink {
-    pub(super) fn on_holds(&self, Holds { round, id, equal }: Holds, now: Time) -> Settled {
-        let settled = self.on_reply(round, now, |state| {
-            let now_ms = state.now_ms;
-            state.twins.entry(self.site).and_modify(|it| it.pace.note_synced(round, now_ms));
-            let mut settled = state.advance(id, self.site, |it| it.given = it.given.max(round));
-            if let Some(certainty) = equal {
-                settled.join(state.advance(id, self.site, |it| it.note_taken(round, certainty)));
+    /// Takes replies that have come one after the other.
+    pub(super) fn on_holds(&self, replies: &[Holds], now: Time) -> Settled {
+        if replies.is_empty() {
+            return Settled::default();
+        }
+        let settled = self.with_state(|twins, state| {
+            let (mut settled, mut noted) = (Settled::default(), None);
+            for &Holds { round, id, equal } in replies {
+                if noted != Some(round) && !self.note_reply((twins, state), round, now) {
+                    continue;
+                }
+                if noted.replace(round) != Some(round) {
+                    let now_ms = state.now_ms;
+                    state
+                        .twins
+                        .entry(self.site)
+                        .and_modify(|it| it.pace.note_synced(round, now_ms));
+                }
+                settled.join(state.advance(id, self.site, |it| {
+                    it.given = it.given.max(round);
+                    equal.into_iter().for_each(|certainty| it.note_taken(round, certainty));
+                }));
             }
             settled
         });
@@ -335,19 +370,19 @@ impl TwinLink {
     }
 
     pub(super) fn on_differs(&self, round: u64, id: JournalId, now: Time) -> Result<()> {
-        match self.on_reply(round, now, |state| state.rounds.waits_for(id, round, self.site)) {
-            Some(true) => self.pull(id, Cause::Round, now),
-            _ => Ok(()),
-        }
+        let waits = self.with_state(|twins, state| {
+            self.note_reply((twins, state), round, now)
+                && state.rounds.waits_for(id, round, self.site)
+        });
+        if waits == Some(true) { self.pull(id, Cause::Round, now) } else { Ok(()) }
     }
 
-    /// A reply to a round that the twin was not sent counts for nothing.
-    fn on_reply<T>(&self, round: u64, now: Time, work: impl FnOnce(&mut State) -> T) -> Option<T> {
-        self.with_state(|twins, state| {
-            let twin = state.twins.get_mut(&self.site).filter(|twin| round <= twin.offered)?;
-            (twin.replied, twin.silent_ms) = (twin.replied.max(round), None);
-            self.relay.review_twins(twins, state, now);
-            Some(work(state))
-        })?
+    /// Returns whether it counts. One to a round that the twin was not sent does not.
+    fn note_reply(&self, (twins, state): (&Twins, &mut State), round: u64, now: Time) -> bool {
+        let twin = state.twins.get_mut(&self.site).filter(|twin| round <= twin.offered);
+        let Some(twin) = twin else { return false };
+        (twin.replied, twin.silent_ms) = (twin.replied.max(round), None);
+        self.relay.review_twins(twins, state, now);
+        true
     }
 }

@@ -27,8 +27,9 @@ impl Mailboxes {
     /// By site: this relay's spell, and the last of which each twin has told it.
     pub(in crate::relay) fn spells(&self, now: Time) -> [Option<Spell>; Site::ALL.len()] {
         let Some(twins) = &self.twins else { return Default::default() };
-        let (ours, state) = (self.spell(twins, now), twins.state());
-        Site::ALL.map(|site| state.twins.get(&site).map_or(Some(ours), |twin| twin.spells.theirs))
+        let mut spells = twins.standing().spells;
+        spells[twins.membership().site.index()] = Some(self.spell(twins, now));
+        spells
     }
 
     /// It changes whenever the relay has started, stood still or been cut off.

@@ -259,6 +259,10 @@ impl Depot for FileDepot {
         std::mem::take(&mut self.shared.losses.lock())
     }
 
+    fn has_losses(&self) -> bool {
+        *self.shared.losses.lock() != Losses::default()
+    }
+
     fn mailbox_count(&self) -> Result<u64, DiskError> {
         Ok(self.shared.mailbox_count.load(Relaxed))
     }
