@@ -36,6 +36,8 @@ struct Cell {
     /// Each step is on the disk at once, which spares states.
     syncs_at_once: bool,
     must_heal: bool,
+    /// A twin may reply with its own digest, for the relay to compare when that comes.
+    compares_late: bool,
 }
 
 /// The condition that a run leaves out.
@@ -48,6 +50,9 @@ enum Without {
     GivingBack,
     RoundAfterPull,
     TwinsTakeAll,
+    /// With this left out, it is enough that the relay has all that the twin's digest stands for.
+    EqualityOfLateDigest,
+    SyncBeforeLateDigest,
     OwnDoubt,
     TwinsDoubt,
     DoubtAsOfReply,
@@ -98,6 +103,7 @@ const CALM: Cell = Cell {
     empty: &[],
     syncs_at_once: false,
     must_heal: false,
+    compares_late: false,
 };
 const OLD: Cell = Cell { old: Some(A), ..CALM };
 const BAD: Cell = Cell { empty: &[A], ..OLD };
@@ -149,6 +155,14 @@ fn each_condition_of_a_round_is_needed() {
     use Without::*;
     leave_out(OLD, &[Pull, RoundAfterPull], FRESH);
     leave_out(BAD, &[TwinsSync, OwnSync, GivingBack, TwinsTakeAll], KEPT);
+}
+
+#[test]
+fn a_twins_digest_may_be_compared_when_it_comes() {
+    use Without::*;
+    let late = Cell { compares_late: true, ..CALM };
+    exhaust(Cell { old: Some(A), empty: &[A], ..late });
+    leave_out(Cell { empty: &[A], ..late }, &[EqualityOfLateDigest, SyncBeforeLateDigest], KEPT);
 }
 
 #[test]
@@ -210,6 +224,7 @@ mod wide {
     #[ignore = "takes minutes"]
     fn starts_and_bad_disks() {
         exhaust(Cell { uploads: 2, starts: 2, ..BAD });
+        exhaust(Cell { uploads: 2, compares_late: true, ..CALM });
         exhaust(Cell { starts: 4, must_heal: true, ..OLD });
         exhaust(Cell { starts: 2, empty: &[0, 1, 2], ..OLD });
     }

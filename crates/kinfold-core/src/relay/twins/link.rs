@@ -6,6 +6,7 @@ use std::task::Waker;
 
 use super::gifts::Gifts;
 use super::inflow::Inflow;
+use super::offers::Try;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
@@ -254,7 +255,13 @@ impl TwinLink {
 
     fn handle(&self, message: TwinMessage, now: Time) -> Result<()> {
         match (message, self.lane) {
-            (TwinMessage::Offer(offer), TwinLane::Rounds) => self.on_offer(offer, now)?,
+            (TwinMessage::Offer(offer), TwinLane::Rounds) => {
+                self.on_offer(offer, Try::First, now)?
+            }
+            (TwinMessage::Insists(offer), TwinLane::Rounds) => {
+                self.on_offer(offer, Try::Last, now)?
+            }
+            (TwinMessage::Has(has), TwinLane::Rounds) => self.on_has(has, now)?,
             (TwinMessage::Differs { round, id }, TwinLane::Rounds) => {
                 self.on_differs(round, id, now)?
             }

@@ -155,8 +155,8 @@ struct Twin {
     revision: Option<super::Revision>,
     pulls: BTreeMap<JournalId, pulls::Pull>,
     /// What it may be told after this relay's next commit, and after the one that runs.
-    unsynced: Vec<wire::Holds>,
-    syncing: Vec<wire::Holds>,
+    unsynced: Vec<offers::Reply>,
+    syncing: Vec<offers::Reply>,
     /// The last round that it was sent, and the last to which it has replied.
     offered: u64,
     replied: u64,
@@ -256,7 +256,7 @@ impl Twin {
         self.fills.remove(&id);
         self.catching_up.tour.iter_mut().for_each(|tour| tour.pull_again(id));
         for replies in [&mut self.unsynced, &mut self.syncing] {
-            replies.retain(|holds| holds.id != id);
+            replies.retain(|reply| reply.id() != id);
         }
     }
 }

@@ -1,29 +1,73 @@
 //! This relay's part in a twin's rounds.
+//!
+//! Digests mostly differ because offers have crossed, and the twin then gets what it lacks before any reply. So between
+//! sure relays the reply is this one's digest, for the twin to compare when it comes. Only if that fails do the two pull.
 
 use super::pulls::Cause;
-use super::wire::{Holds, Offer, TwinMessage};
-use super::{Twin, TwinLink};
-use crate::relay::Mailboxes;
-use crate::relay::mailbox::Share;
-use crate::{Result, Time};
+use super::wire::{Has, Holds, Offer, TwinMessage};
+use super::{Certainty, Twin, TwinLane, TwinLink};
+use crate::relay::mailbox::{Fate, Share};
+use crate::relay::{Mailboxes, Revision};
+use crate::{JournalId, Result, Time};
+
+/// What a twin is told of its offer once this relay has synced.
+#[derive(Clone, Copy)]
+pub(super) enum Reply {
+    Holds(Holds),
+    Has(Has),
+}
+
+/// Which offer of a round it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Try {
+    First,
+    Last,
+}
+
+impl Reply {
+    pub fn id(self) -> JournalId {
+        let (Self::Holds(Holds { id, .. }) | Self::Has(Has { id, .. })) = self;
+        id
+    }
+
+    pub fn message(self) -> TwinMessage<'static> {
+        match self {
+            Self::Holds(holds) => TwinMessage::Holds(holds),
+            Self::Has(has) => TwinMessage::Has(has),
+        }
+    }
+}
 
 impl TwinLink {
-    /// Takes the goods. If the digests differ even then, it pulls all that the twin holds.
-    pub(super) fn on_offer(&self, offer: Offer, now: Time) -> Result<()> {
+    /// Takes the goods. If the digests differ even then, it says so, and may pull all that the twin holds.
+    pub(super) fn on_offer(&self, offer: Offer, which: Try, now: Time) -> Result<()> {
         let Offer { round, id, digest, goods, lane } = offer;
         let relay = &self.relay;
         let certainty = relay.certainty_of(id);
-        let ours = relay.locked(id, |mailbox| {
-            if !relay.awaits_haul_of(goods) {
-                mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
-            }
+        let (fate, ours) = relay.locked(id, |mailbox| -> Result<_> {
+            let fate = match relay.awaits_haul_of(goods) {
+                true => Fate::Early,
+                false => mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?,
+            };
             // The next sync must cover all that the digest stands for, even if the mailbox is busy then.
             mailbox.save_or_forget(relay, now)?;
-            mailbox.twin_digest(relay, now)
+            Ok((fate, mailbox.twin_digest(relay, now)?))
         })?;
-        if ours == Some(digest) {
-            let equal = Some(certainty.min(relay.certainty_of(id)));
-            self.with_twin(|twin| twin.tell_once_synced(relay, Holds { round, id, equal }));
+        let certainty = certainty.min(relay.certainty_of(id));
+        let may_have_crossed = (which, fate, lane, certainty)
+            == (Try::First, Fate::Taken, TwinLane::Rounds, Certainty::Sure);
+        let is_answered = self.with_twin(|twin| {
+            let reply = match ours? {
+                ours if ours == digest => Reply::Holds(Holds { round, id, equal: Some(certainty) }),
+                digest if may_have_crossed && twin.compares_late() => {
+                    Reply::Has(Has { round, id, digest })
+                }
+                _ => return None,
+            };
+            twin.tell_once_synced(relay, reply);
+            Some(())
+        });
+        if is_answered != Some(None) {
             return Ok(());
         }
         self.send(&TwinMessage::Differs { round, id });
@@ -32,8 +76,12 @@ impl TwinLink {
 }
 
 impl Twin {
-    pub(super) fn tell_once_synced(&mut self, relay: &Mailboxes, holds: Holds) {
-        self.unsynced.push(holds);
+    pub(super) fn tell_once_synced(&mut self, relay: &Mailboxes, reply: Reply) {
+        self.unsynced.push(reply);
         relay.urge_round();
+    }
+
+    fn compares_late(&self) -> bool {
+        self.revision >= Some(Revision::SECOND) && self.report.certainty == Certainty::Sure
     }
 }

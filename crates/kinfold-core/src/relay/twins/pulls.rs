@@ -5,6 +5,7 @@
 //! one follows. A commit changes which statements are kept, so a pass that brings one is not the last.
 
 use super::catching_up::Pulled;
+use super::offers::Reply;
 use super::wire::{End, Goods, Holds, TwinMessage, Want};
 use super::{Certainty, Peer, State, TwinLane, TwinLink};
 use crate::journal::Journal;
@@ -198,7 +199,7 @@ impl TwinLink {
         let twin = state.peer(self.peer)?;
         let Pull { after, tour, owed, next, .. } = twin.pulls.remove(&id)?;
         if let Some(round) = owed.filter(|_| pulled == Pulled::All) {
-            twin.tell_once_synced(&self.relay, Holds { round, id, equal: None });
+            twin.tell_once_synced(&self.relay, Reply::Holds(Holds { round, id, equal: None }));
         }
         match (pulled, self.peer) {
             (Pulled::All, Peer::Twin(site)) => state.note_taken(id, site, after, certainty),

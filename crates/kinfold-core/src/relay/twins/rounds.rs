@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use super::fills::Fill;
 use super::pulls::Cause;
-use super::wire::{Goods, Holds, Offer, TwinMessage};
+use super::wire::{Goods, Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink, Twins};
 use crate::ids::encode_into;
 use crate::layout::Custody;
@@ -196,6 +196,14 @@ impl State {
         self.settle_each(Vec::from_iter(self.rounds.open.keys().copied()));
     }
 
+    /// Whether the twin in `site` catches up, while this relay and the third are a sure pair.
+    fn ends_rounds_without(&self, id: JournalId, site: Site) -> bool {
+        let is_third = |(at, twin): (&Site, &Twin)| {
+            (*at != site) == (twin.is_sure_and_in_reach() && twin.is_greeted(TwinLane::Rounds))
+        };
+        self.disk.certainty_of(id) == Certainty::Sure && self.twins.iter().all(is_third)
+    }
+
     fn advance(
         &mut self,
         id: JournalId,
@@ -328,7 +336,7 @@ impl Mailboxes {
         for twin in state.twins.values_mut() {
             let mut replies = Vec::new();
             for some in std::mem::take(&mut twin.syncing).chunks(REPLIES_AT_ONCE) {
-                some.iter().for_each(|it| encode_into(&mut replies, &TwinMessage::Holds(*it)));
+                some.iter().for_each(|it| encode_into(&mut replies, &it.message()));
                 twin.send_encoded(TwinLane::Rounds, &replies);
                 replies.clear();
             }
@@ -369,10 +377,31 @@ impl TwinLink {
         settled.unwrap_or_default()
     }
 
+    /// A mailbox only grows while it has stakes. So if it has the twin's digest now, the twin has all that was offered.
+    pub(super) fn on_has(&self, Has { round, id, digest }: Has, now: Time) -> Result<()> {
+        let ours = self.relay.locked(id, |mailbox| {
+            mailbox.save_or_forget(&self.relay, now)?;
+            mailbox.twin_digest(&self.relay, now)
+        })?;
+        match ours {
+            Some(ours) if ours == digest => {
+                self.on_holds(&[Holds { round, id, equal: Some(Certainty::Sure) }], now);
+            }
+            Some(digest) => {
+                let (goods, lane) = (Goods::default(), TwinLane::Rounds);
+                self.with_state(|twins, state| self.note_reply((twins, state), round, now));
+                self.send(&TwinMessage::Insists(Offer { round, id, digest, goods, lane }));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
     pub(super) fn on_differs(&self, round: u64, id: JournalId, now: Time) -> Result<()> {
         let waits = self.with_state(|twins, state| {
             self.note_reply((twins, state), round, now)
                 && state.rounds.waits_for(id, round, self.site)
+                && !state.ends_rounds_without(id, self.site)
         });
         if waits == Some(true) { self.pull(id, Cause::Round, now) } else { Ok(()) }
     }

@@ -73,6 +73,11 @@ pub(super) enum TwinMessage<'a> {
     Hauled {
         id: JournalId,
     },
+    /// In place of `Differs`, and since the second revision, as is the next.
+    Has(Has),
+    /// In reply, if that digest is not the sender's either: its own as of now, for the same round and with no goods.
+    #[serde(borrow)]
+    Insists(Offer<'a>),
 }
 
 /// The bodies that the sender has lost with some objects.
@@ -136,6 +141,14 @@ pub(super) struct Holds {
     pub equal: Option<Certainty>,
 }
 
+/// The twin was sure, and has synced what this digest stands for. It had that once it had taken the offer of this round.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Has {
+    pub round: u64,
+    pub id: JournalId,
+    pub digest: Digest,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(in crate::relay) struct Goods<'a> {
     /// Commits, statements and runs, as they lie in a phone's frame.
@@ -187,6 +200,8 @@ impl<'a> TwinMessage<'a> {
     pub fn mailbox(&self) -> Option<JournalId> {
         match self {
             Self::Offer(Offer { id, .. })
+            | Self::Insists(Offer { id, .. })
+            | Self::Has(Has { id, .. })
             | Self::Differs { id, .. }
             | Self::Want(Want { id, .. })
             | Self::Page { id, .. }

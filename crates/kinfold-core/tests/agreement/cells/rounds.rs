@@ -40,6 +40,11 @@ enum Stage {
         ground: Ground,
     },
     Giving,
+    /// A twin's digest for these is on its way. It has taken nothing for this round, but may have for another.
+    Compared {
+        theirs: u8,
+        is_sure: bool,
+    },
     Held,
 }
 
@@ -63,6 +68,10 @@ pub enum RoundStep {
     IsTakenBy(usize),
     /// The twin refuses the goods, and so nothing moves.
     IsRefusedBy(usize),
+    IsComparedBy(usize),
+    /// Only the twin takes the goods, and syncs them some other time.
+    IsOfferedTo(usize),
+    DigestComes,
     Ends,
 }
 
@@ -92,7 +101,14 @@ impl Cell {
                 let has_layout = state.relays[*twin].disk.layout == round.layout;
                 self.serves(state, *twin) && (has_layout || !self.keeps(Without::SameLayout))
             });
+            if self.compares_late && matches!(round.stage, Stage::Asked | Stage::Giving) {
+                for twin in self.twins(state, round.layout, round.at.into()) {
+                    add(RoundStep::IsOfferedTo(twin));
+                    add(RoundStep::IsComparedBy(twin));
+                }
+            }
             match round.stage {
+                Stage::Compared { .. } => add(RoundStep::DigestComes),
                 Stage::Asked => twins.for_each(|twin| add(RoundStep::IsCheckedBy(twin))),
                 Stage::Checked { twin: first, ground, .. } => {
                     add(RoundStep::IsAnswered);
@@ -125,6 +141,12 @@ impl Cell {
                 Some(Round { stage: Stage::Held, ..round })
             }
             (RoundStep::IsRefusedBy(_), Some(round)) => Some(Round { stage: Stage::Held, ..round }),
+            (RoundStep::IsOfferedTo(twin), Some(round)) => {
+                state.relays[twin].has |= round.sent;
+                Some(round)
+            }
+            (RoundStep::IsComparedBy(twin), Some(round)) => Some(self.compare(state, round, twin)),
+            (RoundStep::DigestComes, Some(round)) => self.take_digest(state, round),
             (RoundStep::Ends, Some(round)) => {
                 (state.is_stale, state.promised) = (round.must != 0, state.promised | round.sent);
                 state.promised &= !(GENERATION_FILLED | WRITTEN_OFF);
@@ -189,6 +211,26 @@ impl Cell {
         let is_held = (sent == theirs && is_own) || !self.keeps(Without::GivingBack);
         let stage = if is_held { Stage::Held } else { Stage::Giving };
         Round { stage, sent, must: if is_current { round.must & !sent } else { 0 }, ..round }
+    }
+
+    fn compare(&self, state: &mut State, round: Round, twin: usize) -> Round {
+        self.keeps(Without::SyncBeforeLateDigest).then(|| self.reply(state, round, twin, 0));
+        let twin = state.relays[twin];
+        Round { stage: Stage::Compared { theirs: twin.has, is_sure: twin.is_sure }, ..round }
+    }
+
+    /// If it differs, the round goes on as though it had not come, which the other steps cover.
+    fn take_digest(&self, state: &State, round: Round) -> Option<Round> {
+        let Stage::Compared { theirs, is_sure } = round.stage else { return Some(round) };
+        let relay = state.relays[usize::from(round.at)];
+        let is_level = match self.keeps(Without::EqualityOfLateDigest) {
+            true => relay.has == theirs,
+            false => theirs & !relay.has == 0,
+        };
+        let must = if is_sure && relay.is_sure { round.must & !relay.has } else { 0 };
+        // An answer shows all that the mailbox has by now.
+        let sent = if round.must == 0 { round.sent } else { relay.has };
+        is_level.then_some(Round { stage: Stage::Held, sent, must, ..round })
     }
 
     fn reply(&self, state: &mut State, round: Round, twin: usize, goods: u8) {

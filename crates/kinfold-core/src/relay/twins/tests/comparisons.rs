@@ -70,6 +70,63 @@ fn saves_on_all_three_relays_at_once_keep_nobody_waiting() {
 }
 
 #[test]
+fn saves_whose_offers_cross_are_confirmed_with_no_pull() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.kill(C);
+    let pulls = |trio: &mut Trio| [A, B].map(|site| trio.figures(site).counts.pulls);
+    let (before, saves) = (pulls(&mut trio), [0, 1].map(|device| save(&people, device, None, 1)));
+    let heads = [saves[0].1, saves[1].1];
+    let give = |(site, (goods, _))| trio.give(site, &people, [goods]);
+    let phones = Vec::from_iter([A, B].into_iter().zip(saves).map(give));
+    for _ in 0..MOMENT_MS {
+        trio.run(1);
+        for (phone, head) in phones.iter().zip(heads) {
+            assert!(!trio.is_confirmed(*phone) || trio.synced_copies(&people, head) == 2);
+        }
+    }
+    assert!(phones.iter().all(|phone| trio.is_confirmed(*phone)));
+    assert_eq!(pulls(&mut trio), before);
+}
+
+#[test]
+fn a_sure_twin_that_has_missed_an_offer_still_pulls_before_it_confirms_or_answers() {
+    for asks in [false, true] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        trio.isolate(C);
+        let (goods, missed) = save(&people, 0, None, 1);
+        assert!(trio.upload(A, &people, [goods]));
+        trio.rejoin(C);
+        trio.kill(B);
+        trio.run(MOMENT_MS);
+        assert!(trio.figures(C).certainty == Sure && !trio.holds(C, &people, missed));
+        if asks {
+            let phone = trio.fetch(C, &people);
+            assert!(trio.is_answered(phone) && trio.was_shown(phone, &people, missed));
+        } else {
+            assert!(trio.upload(A, &people, [save(&people, 1, None, 1).0]));
+        }
+        assert!(trio.holds(C, &people, missed));
+    }
+}
+
+#[test]
+fn a_sure_pair_pulls_nothing_from_a_third_that_catches_up() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.kill(C);
+    assert!(trio.upload(A, &people, [save(&people, 0, None, 1).0]));
+    trio.start(C);
+    trio.rejoin(C);
+    trio.run(MOMENT_MS);
+    let before = trio.figures(A).counts.pulls;
+    assert!(trio.upload(A, &people, [save(&people, 1, None, 1).0]));
+    assert_eq!((trio.figures(C).certainty, trio.figures(A).counts.pulls), (Unsure, before));
+    assert_eq!(trio.digests(&people).len(), 1);
+}
+
+#[test]
 fn a_save_that_follows_one_of_a_thiefs_many_forks_reaches_every_twin() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);
