@@ -455,9 +455,12 @@ CELL_BUGS: dict[str, list[Edit]] = {
     "twin-replies-before-its-sync": [
         Edit(
             "relay/twins/offers.rs",
-            "self.unsynced.push(holds);",
-            "self.send(super::TwinLane::Rounds, &TwinMessage::Holds(holds));",
+            "self.unsynced.push(reply);",
+            "self.send(super::TwinLane::Rounds, &reply.message());",
         )
+    ],
+    "any-digest-of-a-twin-ends-the-round": [
+        Edit("relay/twins/rounds.rs", "Some(ours) if ours == digest => {", "Some(_) if true => {")
     ],
     "answer-without-the-twins-goods": [
         Edit(

@@ -378,7 +378,8 @@ impl TwinLink {
     }
 
     /// A mailbox only grows while it has stakes. So if it has the twin's digest now, the twin has all that was offered.
-    pub(super) fn on_has(&self, Has { round, id, digest }: Has, now: Time) -> Result<()> {
+    pub(super) fn on_has(&self, has: Has, now: Time) -> Result<()> {
+        let Has { round, id, digest } = has;
         let ours = self.relay.locked(id, |mailbox| {
             mailbox.save_or_forget(&self.relay, now)?;
             mailbox.twin_digest(&self.relay, now)
