@@ -5,6 +5,7 @@
 
 mod bytes;
 mod data_key;
+mod equation;
 mod pepper;
 mod rng;
 mod seal;

@@ -5,13 +5,15 @@ use std::sync::{LazyLock, Mutex, OnceLock};
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_dalek::{Signer, SigningKey, Verifier, VerifyingKey};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ring::digest::{Context, SHA512};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::bytes::{Public, Secret};
 use super::seal::SealSecret;
-use super::{Rng, SealKey, Sealed};
+use super::{Rng, SealKey, Sealed, equation};
 use crate::Hash;
 
 /// The canonical bytes of each point of small order.
@@ -102,9 +104,7 @@ impl Signature {
     pub const NONE: Self = Self(Public([0; 64]));
 
     /// Whether `key` signed `digest`. The check is strict, so all replicas give the same answer.
-    ///
-    /// It gives that of `verify_strict`, which spends a tenth of its time on decoding R to find its
-    /// order. The equation holds only for R's canonical bytes, so those can be compared instead.
+    /// That is the answer of ed25519-dalek's `verify_strict`, which is slower.
     #[must_use]
     pub fn verify(&self, key: &[u8; 32], digest: &Hash) -> bool {
         is_signed(key, &digest.0, &self.0.0)
@@ -115,8 +115,20 @@ impl Signature {
 #[must_use]
 pub fn is_signed(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
     let signature = ed25519_dalek::Signature::from_bytes(signature);
-    is_well_formed(&signature)
-        && decoded(key).is_some_and(|key| key.verify(message, &signature).is_ok())
+    let (r, s) = (*signature.r_bytes(), Scalar::from_canonical_bytes(*signature.s_bytes()));
+    // The equation holds only for R's canonical bytes, so those tell whether its order is small.
+    let Some(s) = s.into_option().filter(|_| !SMALL_ORDER.contains(&r)) else { return false };
+    decoded(key).is_some_and(|point| {
+        equation::holds(&s, CompressedEdwardsY(r), &challenge(&r, key, message), point.into())
+    })
+}
+
+/// What RFC 8032 calls `k`.
+fn challenge(r: &[u8; 32], key: &[u8; 32], message: &[u8]) -> Scalar {
+    let (mut hash, mut bytes) = (Context::new(&SHA512), [0; 64]);
+    [r, key, message].into_iter().for_each(|part| hash.update(part));
+    bytes.copy_from_slice(hash.finish().as_ref());
+    Scalar::from_bytes_mod_order_wide(&bytes)
 }
 
 /// The key with these bytes, unless it is no point or has a small order.
@@ -130,17 +142,11 @@ fn decoded(bytes: &[u8; 32]) -> Option<VerifyingKey> {
     *kept
 }
 
-/// Whether R has a large order, and S is below the group's. ed25519-dalek checks S too, but any crate
-/// in an app can turn that off with the feature `legacy_compatibility`.
-fn is_well_formed(signature: &ed25519_dalek::Signature) -> bool {
-    !SMALL_ORDER.contains(signature.r_bytes())
-        && Scalar::from_canonical_bytes(*signature.s_bytes()).is_some().into()
-}
-
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::EdwardsPoint;
-    use ring::digest::{SHA512, digest};
+    use ed25519_dalek::Verifier;
+    use itertools::iproduct;
 
     use super::*;
     use crate::ids::{decode, encode};
@@ -183,10 +189,7 @@ mod tests {
         let key = VerifyingKey::from(EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[1]);
         for r in *SMALL_ORDER {
             let mut signed = (0..=u8::MAX).map(|byte| {
-                let hash = digest(&SHA512, &[r, key.to_bytes(), [byte; 32]].concat());
-                let challenge =
-                    Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
-                let s = (challenge * secret).to_bytes();
+                let s = (challenge(&r, key.as_bytes(), &[byte; 32]) * secret).to_bytes();
                 ([byte; 32], ed25519_dalek::Signature::from_components(r, s))
             });
             let (message, lax) = signed.find(|(m, lax)| key.verify(m, lax).is_ok()).unwrap();
@@ -199,14 +202,63 @@ mod tests {
     fn a_signature_whose_s_is_not_reduced_is_refused_whatever_the_librarys_features() {
         let secret = SigningSecret::from_bytes([1; 32]);
         let mut bytes = secret.sign(&Hash([1; 32])).0.0;
-        assert!(is_well_formed(&bytes.into()));
+        assert!(is_signed(&secret.public(), &[1; 32], &bytes));
         // Adds the group's order, which is one more than the scalar -1.
         let mut carry = 1;
         for (byte, order) in bytes[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
             [*byte, carry] = (u16::from(*byte) + u16::from(order) + u16::from(carry)).to_le_bytes();
         }
-        assert!(!is_well_formed(&bytes.into()));
         assert!(!is_signed(&secret.public(), &[1; 32], &bytes));
+    }
+
+    /// Asserts that the library's own check agrees.
+    fn agreed(key: [u8; 32], message: &[u8], (r, s): ([u8; 32], [u8; 32])) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(r, s);
+        let strict =
+            VerifyingKey::from_bytes(&key).and_then(|it| it.verify_strict(message, &signature));
+        assert_eq!(
+            is_signed(&key, message, &signature.to_bytes()),
+            strict.is_ok(),
+            "{key:?} {signature}"
+        );
+        strict.is_ok()
+    }
+
+    #[test]
+    fn no_flipped_bit_passes() {
+        for bit in 0..128 * 8 {
+            let secret = SigningSecret::from_bytes(Hash::of("seed", &bit).0);
+            let digest = Hash::of("message", &bit);
+            let mut bytes = [&secret.public()[..], &digest.0, &secret.sign(&digest).0.0].concat();
+            for is_genuine in [true, false] {
+                let &[key, message, r, s] = bytes.as_chunks().0 else { unreachable!() };
+                assert_eq!(agreed(key, &message, (r, s)), is_genuine);
+                bytes[bit / 8] ^= 1 << (bit % 8);
+            }
+        }
+    }
+
+    #[test]
+    fn points_of_every_order_in_every_encoding_get_the_strict_answer() {
+        // Each point's logarithm and bytes: of small and mixed order, with either sign, and with y past the modulus.
+        let points = iproduct!([0u8, 7], EIGHT_TORSION, [0, 0x80]).map(|(log, small, sign)| {
+            let mut bytes = (EdwardsPoint::mul_base(&log.into()) + small).compress().0;
+            bytes[31] ^= sign;
+            (Scalar::from(log), bytes)
+        });
+        let unreduced = iproduct!(0xed..=0xf1, [0x7f, 0xff]).map(|ends| {
+            let mut bytes = [0xff; 32];
+            (bytes[0], bytes[31]) = ends;
+            (Scalar::ZERO, bytes)
+        });
+        let points = Vec::from_iter(points.chain(unreduced));
+        let signed =
+            iproduct!(&points, &points, 0..8).filter(|((secret, key), (nonce, r), byte)| {
+                let s = nonce + challenge(r, key, &[*byte]) * secret;
+                agreed(*key, &[*byte], (*r, s.to_bytes()))
+            });
+        // About one in eight of the 512 whose key and R both have a large order and the right sign.
+        assert!((40..90).contains(&signed.count()));
     }
 
     #[test]
