@@ -158,7 +158,7 @@ impl Stage {
 /// Passes over the connections whose diallers have given up.
 async fn accept(listener: &TcpListener) -> io::Result<Socket> {
     let key = AlwaysResolvesServerRawPublicKeys::new(credentials(LISTED).signer);
-    let acceptor = tls::acceptor(Arc::new(key))?;
+    let acceptor = tls::acceptor(Arc::new(key), None)?;
     loop {
         let stream = traffic::Metered::new(listener.accept().await?.0)?;
         if let Ok(socket) = acceptor.accept(stream).await {

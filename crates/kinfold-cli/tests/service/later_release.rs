@@ -90,7 +90,7 @@ async fn translate(
     release: Arc<Mutex<Release>>,
 ) -> io::Result<()> {
     let resolver = AlwaysResolvesServerRawPublicKeys::new(keys[index].signer.clone());
-    let accepted = tls::acceptor(Arc::new(resolver))?.accept(traffic::Metered::new(stream)?);
+    let accepted = tls::acceptor(Arc::new(resolver), None)?.accept(traffic::Metered::new(stream)?);
     let outer = tls::Socket::from(accepted.await?);
     let key = tls::proved_key(&outer)?;
     let dialler = keys.iter().position(|it| it.key == key).unwrap();

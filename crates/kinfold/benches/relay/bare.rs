@@ -25,7 +25,7 @@ const AT_ONCE: usize = 8;
 pub async fn serve(service: Service) {
     let secret = open_key_file(&RelayOptions::new(service.home).key_file).unwrap();
     let key = AlwaysResolvesServerRawPublicKeys::new(Credentials::new(&secret).signer);
-    let acceptor = acceptor(Arc::new(key)).unwrap();
+    let acceptor = acceptor(Arc::new(key), None).unwrap();
     let listener = TcpListener::bind(service.address).await.unwrap();
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {

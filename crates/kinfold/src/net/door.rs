@@ -137,7 +137,11 @@ pub struct Door {
 
 impl Door {
     pub fn new(hosts: &Arc<Hosts>) -> io::Result<Arc<Self>> {
-        let acceptor = tls::acceptor(hosts.clone())?;
+        let exchange = cfg_select! {
+            all(feature = "relay", target_arch = "x86_64") => super::assembly::exchange(),
+            _ => None,
+        };
+        let acceptor = tls::acceptor(hosts.clone(), exchange)?;
         Ok(Arc::new(Self { hosts: hosts.clone(), acceptor, crowded: Notify::new() }))
     }
 

@@ -1,5 +1,7 @@
 //! Links over TCP and TLS. Each link is one connection, and the core decides what it may carry.
 
+#[cfg(all(feature = "relay", target_arch = "x86_64"))]
+mod assembly;
 mod body;
 mod bounds;
 mod connection;
@@ -37,3 +39,13 @@ pub(crate) use reader::{Reader, Received};
 pub(crate) use tls::Credentials;
 pub(crate) use traffic::Meter;
 pub use traffic::{Traffic, process_traffic};
+
+/// A relay signs many handshakes, so a second expansion of its key is soon paid for.
+#[cfg(feature = "relay")]
+pub(crate) fn relay_credentials(secret: &kinfold_core::crypto::SigningSecret) -> Credentials {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(faster) = assembly::credentials(secret) {
+        return faster;
+    }
+    Credentials::new(secret)
+}

@@ -203,7 +203,7 @@ async fn a_refusal_of_the_wire_version_says_which_side_is_older() {
     ];
     for (version, shown, cause) in cases {
         let key = rustls::server::AlwaysResolvesServerRawPublicKeys::new(shown.signer.clone());
-        let mut config = (**tls::acceptor(Arc::new(key)).unwrap().config()).clone();
+        let mut config = (**tls::acceptor(Arc::new(key), None).unwrap().config()).clone();
         config.alpn_protocols = vec![tls::protocol(version)];
         let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

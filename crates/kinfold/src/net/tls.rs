@@ -1,14 +1,14 @@
 //! TLS 1.3 between two Ed25519 keys, with raw public keys (RFC 7250) in place of certificates.
 
-use std::io;
 use std::sync::{Arc, LazyLock};
+use std::{fmt, io};
 
 use kinfold_core::WIRE_VERSION;
 use kinfold_core::crypto::{SigningSecret, is_signed};
 use kinfold_core::{Cause, DialRank, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
@@ -56,15 +56,28 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn new(secret: &SigningSecret) -> Self {
-        let (key, signer) = (secret.public(), Arc::new(OwnKey(Arc::new(secret.clone()))));
-        let shown = vec![[PUBLIC_DER, &key].concat().into()];
-        Self { key: PeerKey(key), signer: Arc::new(CertifiedKey::new(shown, signer)) }
+        // The copy is made once the key is expanded, so that is not done again.
+        let (key, own) = (PeerKey(secret.public()), secret.clone());
+        Self::signed_by(key, Arc::new(move |handshake| own.sign_text(handshake)))
+    }
+
+    pub fn signed_by(key: PeerKey, sign: Sign) -> Self {
+        let shown = vec![[PUBLIC_DER, &key.0].concat().into()];
+        Self { key, signer: Arc::new(CertifiedKey::new(shown, Arc::new(OwnKey(sign)))) }
     }
 }
 
-/// Signs with the key that the node has expanded already.
-#[derive(Clone, Debug)]
-struct OwnKey(Arc<SigningSecret>);
+/// Makes a handshake's Ed25519 signature.
+type Sign = Arc<dyn Fn(&[u8]) -> [u8; 64] + Send + Sync>;
+
+#[derive(Clone)]
+struct OwnKey(Sign);
+
+impl fmt::Debug for OwnKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OwnKey")
+    }
+}
 
 impl SigningKey for OwnKey {
     fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
@@ -78,7 +91,7 @@ impl SigningKey for OwnKey {
 
 impl Signer for OwnKey {
     fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
-        Ok(self.0.sign_text(message).into())
+        Ok(self.0(message).into())
     }
 
     fn scheme(&self) -> SignatureScheme {
@@ -166,9 +179,14 @@ pub fn is_hang_up(error: &io::Error) -> bool {
     matches!(error.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof)
 }
 
-/// Accepts peers with any key, as whichever of its own keys `resolver` picks.
-pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor> {
-    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+/// Accepts peers with any key, as whichever of its own keys `resolver` picks. It may be given faster code for X25519.
+pub fn acceptor(
+    resolver: Arc<dyn ResolvesServerCert>,
+    exchange: Option<&'static dyn SupportedKxGroup>,
+) -> io::Result<TlsAcceptor> {
+    let mut provider = CryptoProvider::clone(&PROVIDER);
+    provider.kx_groups = exchange.map_or(provider.kx_groups, |it| vec![it]);
+    let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?
         .with_client_cert_verifier(Arc::new(AnyKey))

@@ -35,7 +35,7 @@ use self::waits::Waits;
 use crate::bucket::OpenBucket;
 use crate::driver::Clock;
 use crate::files::cannot;
-use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Settings};
+use crate::net::{Bounds, Directory, Entry, Meter, Settings, relay_credentials};
 use crate::{Error, Listener, RelayList, Result, Traffic};
 
 /// How often the relay list's file is read.
@@ -68,7 +68,7 @@ impl Relay {
         options.check()?;
         options.pass_issuer()?;
         let secret = options.open_key()?;
-        let credentials = Credentials::new(&secret);
+        let credentials = relay_credentials(&secret);
         let directory = Arc::new(Directory::new(options.relays.clone(), options.operator));
         let list = options.relay_list.clone().zip(options.operator);
         if let Some((path, operator)) = &list {
