@@ -31,6 +31,7 @@ const WARM_UP_S: usize = size(3, 0);
 const GROWTH: f64 = 1.06;
 const LATE_S_MAX: usize = 3;
 const BURST_AT_S: usize = size(6, 1);
+const RETURN_AT_S: usize = size(20, 1);
 
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -56,6 +57,8 @@ enum Shape {
     Rising,
     Steady,
     Burst,
+    /// A steady load, amid which the killed site starts again and catches up.
+    Return,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -95,18 +98,24 @@ impl Settings {
     fn saves_per_s(&self, at_s: f64) -> f64 {
         match self.load {
             Shape::Rising => self.rate * GROWTH.powf((at_s - WARM_UP_S as f64).max(0.0)),
-            Shape::Steady => self.rate,
+            Shape::Steady | Shape::Return => self.rate,
             Shape::Burst => 0.8 * self.ceiling,
         }
     }
 
     fn seconds(&self) -> usize {
-        self.seconds.unwrap_or(size(if self.load == Shape::Rising { 50 } else { 24 }, 3))
+        let usual = match self.load {
+            Shape::Rising => 50,
+            Shape::Steady | Shape::Burst => 24,
+            Shape::Return => 40,
+        };
+        self.seconds.unwrap_or(size(usual, 3))
     }
 
     /// The cores of each relay, and those of the load.
     fn share(&self, all: &[usize]) -> ([Vec<usize>; SITES], Vec<usize>) {
-        let survivors = if self.site == Fate::Up { SITES } else { LOST };
+        let is_whole = self.site == Fate::Up || self.load == Shape::Return;
+        let survivors = if is_whole { SITES } else { LOST };
         let rest = all.get(survivors * self.cores..).filter(|it| !it.is_empty()).unwrap_or(all);
         let of_relay = |site| {
             let own = all.iter().cycle().skip(site * self.cores).take(self.cores);
@@ -146,10 +155,16 @@ pub fn run(program: &Path, words: &[String], home: &Path, cores: &[usize]) {
     if settings.load == Shape::Rising {
         tally::print_ceiling(rows);
     } else {
-        let is_burst = settings.load == Shape::Burst;
-        let skipped = if is_burst { BURST_AT_S - WARM_UP_S } else { rows.len() / 3 };
+        let skipped = match settings.load {
+            Shape::Burst => BURST_AT_S - WARM_UP_S,
+            Shape::Return => RETURN_AT_S - WARM_UP_S,
+            _ => rows.len() / 3,
+        };
         phones.await_the_last();
-        tally::print_steady(&rows[skipped..], is_burst);
+        tally::print_steady(&rows[skipped..], settings.load != Shape::Steady);
+        if settings.load == Shape::Return {
+            tally::print_catching_up(&rows[skipped..]);
+        }
         phones.tally.print_on_time(start + Duration::from_secs(WARM_UP_S as u64));
     }
     phones.tally.print_faults();
@@ -173,6 +188,9 @@ fn watch(
         if settings.load == Shape::Burst && second == BURST_AT_S {
             relays.strike(settings.site);
             phones.burst(settings.ceiling as usize / 5, end);
+        }
+        if settings.load == Shape::Return && second == RETURN_AT_S {
+            relays.bring_back();
         }
         let now = relays.read(cores, &before);
         let row = Row { tick, used: now.since(&before) };

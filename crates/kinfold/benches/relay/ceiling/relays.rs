@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use kinfold::cells::{Description, LocalRelay, Operator, SETTINGS};
 use kinfold::{Contact, PeerKey};
 use kinfold_fleet::ports::Ports;
 use kinfold_fleet::relaying::SITES;
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Fate;
@@ -29,12 +30,21 @@ const TICKS_PER_S: f64 = 100.0;
 pub struct Relays {
     key: PeerKey,
     ports: [LocalRelay; SITES],
-    children: Vec<Child>,
+    launches: Vec<Launch>,
+    children: Mutex<Vec<Child>>,
     is_struck: AtomicBool,
+}
+
+/// How one relay is started.
+struct Launch {
+    program: PathBuf,
+    folder: PathBuf,
+    cores: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
+    pub is_sure: bool,
     /// A round counts once for each mailbox.
     pub rounds: f64,
     pub failed_rounds: f64,
@@ -49,6 +59,20 @@ pub struct Used {
     pub load_s: f64,
     /// What other programs took of the benchmark's cores.
     pub foreign_s: f64,
+}
+
+impl Launch {
+    /// It does so on a thread of its own, whose cores the relay inherits.
+    fn start(&self) -> Child {
+        let start = || {
+            pin(&self.cores);
+            let log = fs::File::create(self.folder.with_extension("log")).unwrap();
+            let mut command = Command::new(&self.program);
+            command.args(["relay", "--config", SETTINGS]).current_dir(&self.folder);
+            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn().unwrap()
+        };
+        std::thread::scope(|scope| scope.spawn(start).join().unwrap())
+    }
 }
 
 impl Relays {
@@ -66,15 +90,14 @@ impl Relays {
         assert!(init.as_ref().is_ok_and(|it| it.status.success()), "{init:?}");
         let key = Operator::load(&file).unwrap().unwrap().layout().service();
 
-        let mut relays = Self { key, ports, children: Vec::new(), is_struck: false.into() };
-        for (relay, cores) in description.relays.iter().zip(cores) {
-            pin(cores);
-            let log = fs::File::create(home.join(format!("{}.log", relay.name))).unwrap();
-            let mut command = Command::new(&program);
-            command.args(["relay", "--config", SETTINGS]).current_dir(home.join(&relay.name));
-            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-            relays.children.push(command.spawn().unwrap());
-        }
+        let launches = description.relays.iter().zip(cores).map(|(relay, cores)| Launch {
+            program: program.clone(),
+            folder: home.join(&relay.name),
+            cores: cores.clone(),
+        });
+        let launches = Vec::from_iter(launches);
+        let children = Mutex::new(launches.iter().map(Launch::start).collect());
+        let relays = Self { key, ports, launches, children, is_struck: false.into() };
         let start = Instant::now();
         while !(0..SITES).all(|site| metric(&relays.metrics(site), "disk_sure") == Some(1.0)) {
             assert!(start.elapsed() < START, "the cell did not start");
@@ -88,7 +111,7 @@ impl Relays {
     }
 
     pub fn ids(&self) -> Vec<u32> {
-        self.children.iter().map(Child::id).collect()
+        self.children.lock().iter().map(Child::id).collect()
     }
 
     pub fn strike(&self, fate: Fate) {
@@ -97,8 +120,16 @@ impl Relays {
             Fate::Killed => Signal::KILL,
             Fate::Frozen => Signal::STOP,
         };
-        kill_process(Pid::from_child(&self.children[LOST]), signal).unwrap();
+        kill_process(Pid::from_child(&self.children.lock()[LOST]), signal).unwrap();
         self.is_struck.store(true, Relaxed);
+    }
+
+    /// Starts the lost site's relay again, on its disk.
+    pub fn bring_back(&self) {
+        let child = &mut self.children.lock()[LOST];
+        child.kill().and_then(|()| child.wait()).unwrap();
+        *child = self.launches[LOST].start();
+        self.is_struck.store(false, Relaxed);
     }
 
     /// The totals so far. A relay that does not answer keeps the counts that it had `before`.
@@ -109,6 +140,7 @@ impl Relays {
         let count = |site: usize| {
             let (page, before) = (self.metrics(site), before.relays[site]);
             Counts {
+                is_sure: metric(&page, "disk_sure") == Some(1.0),
                 rounds: metric(&page, "rounds_total").unwrap_or(before.rounds),
                 failed_rounds: metric(&page, "rounds_failed_total").unwrap_or(before.failed_rounds),
                 pulls: metric(&page, "pulls_total").unwrap_or(before.pulls),
@@ -138,7 +170,7 @@ impl Relays {
 
 impl Drop for Relays {
     fn drop(&mut self) {
-        for child in &mut self.children {
+        for child in self.children.get_mut() {
             child.kill().and_then(|()| child.wait()).ok();
         }
     }
@@ -149,6 +181,7 @@ impl Used {
         let relays = std::array::from_fn(|site| {
             let (now, before) = (self.relays[site], before.relays[site]);
             Counts {
+                is_sure: now.is_sure,
                 rounds: now.rounds - before.rounds,
                 failed_rounds: now.failed_rounds - before.failed_rounds,
                 pulls: now.pulls - before.pulls,

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::LATE_S_MAX;
-use super::relays::Used;
+use super::relays::{LOST, Used};
 
 /// A wake is on time if it ends this soon after its last save was due.
 pub const ON_TIME: Duration = Duration::from_secs(3);
@@ -166,20 +166,27 @@ pub fn print_ceiling(rows: &[Row]) {
     print_lag(rows);
 }
 
-/// The rows of a burst begin with it.
-pub fn print_steady(rows: &[Row], is_burst: bool) {
+/// The rows of a burst or a return begin with it.
+pub fn print_steady(rows: &[Row], has_event: bool) {
     print_means(rows);
     let times = rows.iter().flat_map(|it| &it.tick.confirmations).copied().sorted().collect_vec();
     print!(" saves_done/s={:.0}", mean(rows, |it| it.tick.saves_done as f64));
     print!(" guardians_done/s={:.0}", mean(rows, |it| it.tick.guardians_done as f64));
     print!(" p50_ms={:.0} p99_ms={:.0}", ms(&times, 50), ms(&times, 99));
-    if is_burst {
+    if has_event {
         match rows.iter().rev().take_while(|it| it.is_quick()).count() {
             ..CEILING_S => print!(" quick_after_s=never"),
             quick => print!(" quick_after_s={}", rows.len() - quick),
         }
     }
     print_lag(rows);
+}
+
+pub fn print_catching_up(rows: &[Row]) {
+    match rows.iter().position(|it| it.used.relays[LOST].is_sure) {
+        Some(seconds) => print!(" sure_after_s={}", seconds + 1),
+        None => print!(" sure_after_s=never"),
+    }
 }
 
 fn print_means(rows: &[Row]) {
