@@ -3,6 +3,7 @@
 //! A command parses its arguments, makes calls on a phone through `control`, and returns a report
 //! that `output` prints. The phone is that of a running `serve`, or is opened for the one command.
 
+mod allocator;
 mod arguments;
 pub mod cluster;
 mod commands;
@@ -19,6 +20,7 @@ mod stop;
 
 use std::process::ExitCode;
 
+pub use crate::allocator::Allocator;
 use crate::arguments::Arguments;
 pub use crate::failure::{Failure, Kind, Result};
 use crate::output::Output;

@@ -61,6 +61,7 @@ impl Run {
                 .show(Report::new(json!({ "marked": true })).line("The bucket is marked."));
         }
         let _drain = self.daemon.log(globals.output)?;
+        crate::allocator::pool_small_blocks();
         // The relay fits itself to whatever limit is left.
         kinfold_fleet::run::raise_file_limit().ok();
         tokio::runtime::Runtime::new()?.block_on(async {
