@@ -54,7 +54,8 @@ Each handshake still has a fresh key, and no byte on the wire changes. Graviola 
 | The curve's share of a relay's profile, % | 25.3, 24.5, 27.3 | 23.3, 21.6, 22.8 |
 | CPU µs for a round | 219, 247, 225 | 213, 239, 229 |
 
-The second row varies by more than the gain.
+The second row varies by more than the gain. `fleet bench` with 100 identities shows no change: side by side it made 135.5, 149.5 and 137.6 facts per CPU second before, and 136.5, 146.3 and 138.2 after.
+The handshake's tests also pass under QEMU as a Nehalem, which takes the portable code. Nothing was run on aarch64.
 
 ## What failed
 
