@@ -36,6 +36,19 @@ impl Node {
         Ok(())
     }
 
+    /// Whether the peer on `link` has confirmed all that it was asked to.
+    pub fn is_confirmed(&self, link: LinkId) -> bool {
+        self.net.links.get(&link).is_some_and(|it| it.session.is_confirmed())
+    }
+
+    /// Whether other people's saves come over `link`, so that it is worth some traffic to learn soon that it is dead.
+    /// On a metered link they never are.
+    pub fn is_awaited(&self, link: LinkId) -> bool {
+        let is_others = |id: &JournalId| self.env.own_journal() != Some(*id);
+        !self.net.metered
+            && self.net.links.get(&link).is_some_and(|it| it.journals.iter().any(is_others))
+    }
+
     /// Takes what has waited for the last flush.
     pub(super) fn handle_put_off(&mut self) -> Result<()> {
         let batches = self.net.put_off.take_due();

@@ -136,6 +136,7 @@ impl Visit {
             counters: Counters::default(),
             presence: Presence::new(relay),
         };
+        (!relay.is_alone()).then(|| visit.session.confirm_promptly());
         if visit.number.is_none() {
             visit.turn_away(Message::Busy { retry_ms: BUSY_MS });
         }

@@ -15,7 +15,7 @@ use self::bars::Bars;
 use self::probe::Probes;
 use super::gate::{Pace, Permit, TRIAL_BYTES, TURN_MS};
 use super::versions::{Mismatches, Sifted};
-use super::{BUSY_MS, Gate, Transfer, on_beat};
+use super::{BEAT_MS, BUSY_MS, Gate, Transfer, on_beat};
 use crate::journal::Supply;
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
@@ -95,6 +95,8 @@ struct Receiving {
     told: u64,
     /// What is added to the credit, because it has left the path and is not yet confirmed.
     lent_bytes: usize,
+    /// How long it keeps a confirmation that nothing waits for, and when the present one is due.
+    keep_ms: u64,
     confirm_ms: Option<u64>,
     is_urged: bool,
     credit_bytes: usize,
@@ -130,6 +132,7 @@ impl Session {
             credit_bytes: CREDIT_BYTES_MIN,
             credit_bytes_max: limits.link_window_bytes.max(limits.window_bytes),
             period: (now_ms, 0),
+            keep_ms: CONFIRM_MS,
             ..Receiving::default()
         };
         let (parked, named, mismatches, line) = Default::default();
@@ -280,6 +283,11 @@ impl Session {
     pub fn with_greeting(mut self, greeting: &Message) -> Self {
         greeting.write(&mut self.sending.greeting);
         self
+    }
+
+    /// Has it confirm by the next beat. A service's phone probes after half a second of silence, which costs more.
+    pub fn confirm_promptly(&mut self) {
+        self.receiving.keep_ms = BEAT_MS;
     }
 
     /// Sends a message that is about no one journal.
@@ -692,7 +700,7 @@ impl Receiving {
         self.is_urged |= awaits == Awaits::Now;
         let due_ms = match awaits {
             Awaits::No => return,
-            Awaits::Soon => on_beat(now_ms + CONFIRM_MS),
+            Awaits::Soon => on_beat(now_ms + self.keep_ms),
             Awaits::Now => now_ms,
         };
         self.confirm_ms = Some(self.confirm_ms.map_or(due_ms, |at_ms| at_ms.min(due_ms)));

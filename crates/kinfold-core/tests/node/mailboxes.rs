@@ -393,3 +393,21 @@ fn relays_that_are_gone_do_not_crowd_a_guardians_own_out_of_its_recovery_link() 
     world.only(&[&GUARDIANS[..], &[NEW]].concat());
     assert!(world.done(NEW, recovery));
 }
+
+#[test]
+fn a_phone_that_loses_the_link_it_listens_on_amid_a_question_listens_on_the_other() {
+    for (lost, other) in [(PHONES, PHONES + 1), (PHONES + 1, PHONES)] {
+        let mut world = World::new(2);
+        world.only(&[OWNER, SECOND]);
+        world.pause(other);
+        crate::cells::phones::sync(&mut world, SECOND);
+        world.run_for(100);
+        world.set_online(lost, false);
+        world.run_for(10);
+        world.resume(other);
+        world.run_for(100);
+        let save = world.put(OWNER, "note", b"hello");
+        world.run_for(100);
+        assert!(world.fact_ids(SECOND).contains(&save.fact), "without relay {lost}");
+    }
+}

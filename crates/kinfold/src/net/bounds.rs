@@ -13,14 +13,16 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 pub const UNREAD: Duration = Duration::from_secs(60);
 /// A phone probes a connection that has been quiet for this long.
 pub const PROBE: Duration = Duration::from_secs(60);
-/// The same if its peer has other addresses, so that a phone leaves a silent site within 30 s.
+/// The same if its peer has other addresses. Just after news it waits only [`DOUBT`], and then twice as long each time,
+/// which costs four more probes in all.
 pub const PROBE_OF_SERVICE: Duration = Duration::from_secs(15);
-/// The least that such a phone waits, just after news. The wait then doubles, which costs three more probes in all.
-pub const PROBE_AFTER_NEWS: Duration = Duration::from_secs(3);
 /// How long a connection may be quiet between a service's relays, where both sides probe.
 pub const PROBE_OF_RELAYS: Duration = Duration::from_secs(1);
-/// How long an address that has let a phone down comes last.
-pub const SHUN: Duration = Duration::from_secs(600);
+/// How long an address that has let a phone down comes last. If it were longer, a site that has returned would get
+/// none of the phones of the next that is lost.
+pub const SHUN: Duration = Duration::from_secs(30);
+/// How long it gets smaller packets, and more time if it was slow.
+pub const WARY: Duration = Duration::from_secs(600);
 /// Such addresses that a phone remembers. A further one takes the place of the oldest.
 pub const SHUNNED_MAX: usize = 64;
 /// How long one address has for each step of a dial: the call, a proxy's tunnel and the handshake.

@@ -186,7 +186,7 @@ impl Connection {
         }
     }
 
-    /// Only the connection's own task calls this, and it tends the connection afterwards.
+    /// Only the connection's own task tends it afterwards. Another caller's change takes effect with the next record.
     pub(super) fn note(&self, change: impl FnOnce(&mut Liveness, Instant)) {
         change(&mut self.state.lock().liveness, Instant::now());
     }
@@ -245,6 +245,7 @@ impl State {
             host.outbound_bytes.fetch_add(header.len() + body.len(), Relaxed);
             self.queue.extend([header, body].into_iter().filter(|part| !part.is_empty()));
             self.is_news |= kind != Kind::Ping;
+            (kind == Kind::Frame).then(|| self.liveness.note_news(Instant::now()));
         }
         is_open
     }

@@ -26,6 +26,8 @@ use super::ways::{Shunned, Way, shuffled};
 
 /// How long an address has to itself before the next is tried as well.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// After two calls that are still unanswered that doubles with each, up to this. The path may be jammed.
+const HEAD_START_MAX: Duration = Duration::from_secs(1);
 /// It has this much longer if it has taken the call, so that a slow path costs a relay no second handshake.
 const HANDSHAKE_HEAD_START: Duration = Duration::from_millis(750);
 /// The handshakes of one dial at a time. Relays that are slow because all phones have returned must not
@@ -190,7 +192,9 @@ where
             }
             None => {}
         }
-        let mut ended = timeout(HEAD_START, running.join_next()).await;
+        let unanswered = open.iter().filter(|(_, it)| it.last().is_none()).count();
+        let head_start = HEAD_START * (1 << unanswered.saturating_sub(2).min(8));
+        let mut ended = timeout(head_start.min(HEAD_START_MAX), running.join_next()).await;
         if ended.is_err() && answered.last().is_some() {
             ended = timeout(HANDSHAKE_HEAD_START, running.join_next()).await;
         }
@@ -402,11 +406,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_silent_address_costs_its_head_start_only_once_while_it_is_shunned() {
         let shunned = Shunned::default();
-        for (pause, cost) in [(0, HEAD_START), (599, Duration::ZERO), (2, HEAD_START)] {
+        for (pause, cost) in [(0, HEAD_START), (29, Duration::ZERO), (2, HEAD_START)] {
             sleep(Duration::from_secs(pause)).await;
             let found = vec![at(SILENT), at(SOUND)];
             let ran = run_shunning(&shunned, &[LOOK_UP], Duration::ZERO, found).await;
             assert_eq!(ran, (Ok(SOUND), cost));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dial_that_nobody_answers_calls_ever_less_often() {
+        let silent = |last| Way { address: ([127, 0, 0, last], SILENT).into(), target: None };
+        for (calls, ms) in [(2, 500), (3, 1_000), (4, 2_000), (6, 4_000)] {
+            let found = (0..calls).map(silent).chain([at(SOUND)]).collect();
+            let ran = run(&[LOOK_UP], Duration::ZERO, found).await;
+            assert_eq!(ran, (Ok(SOUND), Duration::from_millis(ms)));
         }
     }
 

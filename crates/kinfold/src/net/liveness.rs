@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::bounds::{FRAME_BYTES_PER_S_MIN, PING, PROBE, PROBE_AFTER_NEWS, SILENCE, UNREAD};
+use super::bounds::{DOUBT, FRAME_BYTES_PER_S_MIN, PING, PROBE, SILENCE, UNREAD};
 
 /// Which side opened a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub struct Liveness {
     /// How long a dialler lets the connection be quiet.
     probe: Duration,
     heard: Instant,
-    /// When a record last began that was no ping.
+    /// When a frame last left, or a record that was no ping began to arrive.
     news: Instant,
     /// Since when we wait to hear from the peer.
     awaiting: Option<Instant>,
@@ -35,6 +35,10 @@ pub struct Liveness {
     reading: bool,
     /// How long a silence it takes to doubt the peer, if there are other ways to it.
     patience: Option<Duration>,
+    /// When that last changed.
+    adjusted: Instant,
+    /// Other people's saves wait while this side listens in vain.
+    is_awaited: bool,
     /// What has been done about the present silence.
     enquiry: Enquiry,
     /// When even the slowest path will have carried all that was sent. Until then a silence proves nothing.
@@ -72,6 +76,8 @@ impl Liveness {
             owing: None,
             reading: false,
             patience: None,
+            adjusted: now,
+            is_awaited: false,
             enquiry: Enquiry::None,
             carried: now,
         }
@@ -96,8 +102,8 @@ impl Liveness {
                 self.enquiry = Enquiry::Probed(now);
             }
             Duty::Doubt => {
-                self.patience = self.patience.map(|it| 2 * it).filter(|it| *it < SILENCE);
-                self.enquiry = Enquiry::Doubted;
+                self.patience = self.patience.map(|it| (2 * it).min(2 * SILENCE));
+                (self.adjusted, self.enquiry) = (now, Enquiry::Doubted);
             }
             Duty::GiveUp => {}
         }
@@ -107,6 +113,20 @@ impl Liveness {
     pub fn count(&mut self, bytes: usize, now: Instant) {
         let takes = Duration::from_secs_f64(bytes as f64 / FRAME_BYTES_PER_S_MIN as f64);
         self.carried = (self.carried.max(now) + takes).min(now + UNREAD);
+    }
+
+    /// The peer has confirmed all that was sent.
+    pub fn note_carried(&mut self, now: Instant) {
+        self.carried = now;
+    }
+
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.is_awaited = is_awaited;
+    }
+
+    /// A frame is about to leave.
+    pub fn note_news(&mut self, now: Instant) {
+        self.news = now;
     }
 
     /// Has this side probe, whichever it is.
@@ -128,6 +148,7 @@ impl Liveness {
 
     pub fn finish_reading(&mut self, now: Instant) {
         if std::mem::take(&mut self.reading) {
+            self.regain_haste(now);
             (self.heard, self.awaiting, self.enquiry) = (now, None, Enquiry::None);
         }
     }
@@ -157,10 +178,24 @@ impl Liveness {
             .fold(quiet, |first, it| if it.0 < first.0 { it } else { first })
     }
 
-    /// News tends to be followed by more. So a phone with other ways probes sooner after it, and then ever less often.
+    /// A probe that is answered promptly halves the patience, once a minute. Otherwise each lost site would make the
+    /// next one cost twice as much.
+    fn regain_haste(&mut self, now: Instant) {
+        if let (Enquiry::Probed(at), Some(patience)) = (self.enquiry, &mut self.patience)
+            && now <= at + *patience / 8
+            && self.adjusted + PROBE <= now
+        {
+            (*patience, self.adjusted) = ((*patience / 2).max(DOUBT), now);
+        }
+    }
+
+    /// News in either direction tends to be followed by more. So a phone with other ways probes sooner after it, and
+    /// then ever less often. One that is awaited keeps the first pace for as long as its radio would stay on anyway.
     fn quiet(&self) -> Duration {
         let since_news = self.heard.saturating_duration_since(self.news);
-        self.patience.map_or(self.probe, |_| since_news.max(PROBE_AFTER_NEWS).min(self.probe))
+        let is_keen = self.is_awaited && since_news < self.probe;
+        let quiet = |patience: Duration| if is_keen { patience } else { patience.max(since_news) };
+        self.patience.map_or(self.probe, quiet).min(self.probe)
     }
 
     fn enquire(&self) -> Option<(Instant, Duty)> {
@@ -203,21 +238,66 @@ mod tests {
         }
     }
 
+    fn with_other_ways(patience: Duration, now: Instant) -> Liveness {
+        let mut phone = Liveness::new(Side::Dialled, now);
+        phone.probe_after(Duration::from_secs(15));
+        phone.doubt_after(Some(patience));
+        phone
+    }
+
+    /// When its next probe leaves. The answer takes `round_trip`.
+    fn answer_probe(phone: &mut Liveness, round_trip: Duration) -> Instant {
+        let (at, duty) = phone.next();
+        assert_eq!(duty, Duty::Probe);
+        phone.fulfil(duty, at);
+        phone.start_reading(true, at + round_trip);
+        phone.finish_reading(at + round_trip);
+        at
+    }
+
     #[test]
     fn a_phone_with_other_ways_that_only_listens_probes_soon_after_news() {
         let start = Instant::now();
-        let mut phone = Liveness::new(Side::Dialled, start);
-        phone.probe_after(Duration::from_secs(15));
-        phone.doubt_after(Some(Duration::from_secs(1)));
-        let probes_s = [(); 6].map(|()| {
-            let (at, duty) = phone.next();
-            assert_eq!(duty, Duty::Probe);
-            phone.fulfil(duty, at);
-            phone.start_reading(true, at);
-            phone.finish_reading(at);
-            (at - start).as_secs()
-        });
-        assert_eq!(probes_s, [3, 6, 12, 24, 39, 54]);
+        let phone = &mut with_other_ways(DOUBT, start);
+        let probes_s = [(); 7].map(|()| (answer_probe(phone, Duration::ZERO) - start).as_secs());
+        assert_eq!(probes_s, [1, 2, 4, 8, 16, 31, 46]);
+    }
+
+    #[test]
+    fn one_that_is_awaited_probes_each_second_at_first() {
+        let start = Instant::now();
+        let phone = &mut with_other_ways(DOUBT, start);
+        phone.set_awaited(true);
+        let probes_s = [(); 17].map(|()| (answer_probe(phone, Duration::ZERO) - start).as_secs());
+        assert!(probes_s.into_iter().eq((1..=15).chain([30, 45])));
+    }
+
+    #[test]
+    fn a_save_after_a_long_rest_counts_as_news_though_only_pings_come() {
+        let phone = &mut with_other_ways(DOUBT, Instant::now());
+        let saved = [(); 7].map(|()| answer_probe(phone, Duration::ZERO))[6];
+        phone.note_news(saved);
+        phone.send(false, saved);
+        let probes_ms = [(); 4].map(|()| (answer_probe(phone, Duration::ZERO) - saved).as_millis());
+        assert_eq!(probes_ms, [500, 1_500, 3_000, 6_000]);
+    }
+
+    #[test]
+    fn patience_shrinks_again_unless_the_path_needs_it() {
+        for (round_trip_ms, patience_s) in [(60, 1), (400, 2), (900, 4)] {
+            let phone = &mut with_other_ways(8 * DOUBT, Instant::now());
+            (0..20).for_each(|_| _ = answer_probe(phone, Duration::from_millis(round_trip_ms)));
+            assert_eq!(phone.patience(), Some(Duration::from_secs(patience_s)));
+        }
+    }
+
+    #[test]
+    fn an_upload_that_has_been_confirmed_delays_no_doubt() {
+        let now = Instant::now();
+        let phone = &mut with_other_ways(DOUBT, now);
+        phone.count(1 << 20, now);
+        phone.note_carried(now);
+        assert_eq!(unanswered(phone, 300, now)[..2], [(500, Duty::Probe), (1000, Duty::Doubt)]);
     }
 
     /// The duties of a phone with other ways that sends these bytes and hears nothing, each with its time.

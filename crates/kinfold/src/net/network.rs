@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kinfold_core::limits::FRAME_BYTES_MAX;
 use kinfold_core::{Cause, Contact, DialRank, LinkId, Node, PeerKey};
@@ -20,6 +20,9 @@ use super::reader::{Reader, Received};
 use super::tls::{self, Credentials};
 use super::{Listener, dial};
 use crate::RelayList;
+
+/// How often a dial beside a silent link looks whether that has been answered after all.
+const ANSWER_POLL: Duration = Duration::from_millis(50);
 
 /// A node's links during one period online. Dropping it cuts them all, with no goodbye.
 pub struct Network {
@@ -120,6 +123,11 @@ impl Network {
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
+                let (is_confirmed, is_awaited) = (node.is_confirmed(link), node.is_awaited(link));
+                self.links[&link].note(|liveness, now| {
+                    is_confirmed.then(|| liveness.note_carried(now));
+                    liveness.set_awaited(is_awaited);
+                });
             }
             Arrival::Arriving(link, bytes) => node.note_arriving(link, bytes),
             Arrival::Down(link) if self.links.remove(&link).is_some() => node.link_down(link),
@@ -285,12 +293,19 @@ async fn successor(connection: &Connection, peer: &Contact, rank: DialRank) -> R
             () = silence_in_a_wake(connection) => {}
             () = connection.doubts.notified() => connection.shun_way(),
         }
-        let heard = connection.silent_since();
-        if heard.is_some()
-            && let Ok(successor) = connection.host.dial(peer, rank).await
-            && connection.silent_since() == heard
-            && !connection.is_closing()
-        {
+        let Some(heard) = connection.silent_since() else { continue };
+        let is_needed = || connection.silent_since() == Some(heard) && !connection.is_closing();
+        // A relay that has only stalled must not cost the others a handshake for each of its phones.
+        let answer = async {
+            while is_needed() {
+                sleep(ANSWER_POLL).await;
+            }
+        };
+        let dialled = tokio::select! {
+            dialled = connection.host.dial(peer, rank) => dialled.ok(),
+            () = answer => None,
+        };
+        if let Some(successor) = dialled.filter(|_| is_needed()) {
             let patience = connection.patience();
             successor.connection.note(|liveness, _| liveness.doubt_after(patience));
             return successor;

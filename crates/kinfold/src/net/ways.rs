@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::bounds::{DIAL, SHUN, SHUNNED_MAX, SILENCE};
+use super::bounds::{DIAL, SHUN, SHUNNED_MAX, SILENCE, WARY};
 
 /// With its headers, such a segment has the 1,280 bytes that every IPv6 path must carry.
 const SEGMENT_BYTES_SAFE: u32 = 1220;
@@ -51,7 +51,7 @@ impl Shunned {
 
     /// Sorts a way behind those that are not shunned, or have been for longer.
     pub fn rank(&self, way: &Way) -> Option<usize> {
-        self.0.lock().iter().position(|it| it.shuns(way))
+        self.0.lock().iter().position(|it| it.is_within(SHUN, way))
     }
 
     /// A path may lose larger packets without a word, long after a handshake has worked. A short wake would end before
@@ -59,7 +59,7 @@ impl Shunned {
     pub fn segment_bytes_max(&self, way: &Way) -> Option<u32> {
         let is_trusted = match way.address.ip().to_canonical() {
             address if address.is_loopback() => true,
-            IpAddr::V4(address) => address.is_private() && self.rank(way).is_none(),
+            IpAddr::V4(address) => address.is_private() && self.was_slow(way).is_none(),
             IpAddr::V6(_) => false,
         };
         (!is_trusted).then_some(SEGMENT_BYTES_SAFE)
@@ -67,13 +67,18 @@ impl Shunned {
 
     /// How long each step of a dial may take on this way.
     pub fn patience(&self, way: &Way) -> Duration {
-        if self.0.lock().iter().any(|it| it.shuns(way) && it.was_slow) { SILENCE } else { DIAL }
+        if self.was_slow(way) == Some(true) { SILENCE } else { DIAL }
+    }
+
+    /// Unless the way has long let nobody down.
+    fn was_slow(&self, way: &Way) -> Option<bool> {
+        self.0.lock().iter().find(|it| it.is_within(WARY, way)).map(|it| it.was_slow)
     }
 }
 
 impl Failure {
-    fn shuns(&self, way: &Way) -> bool {
-        self.way == *way && self.at.elapsed() < SHUN
+    fn is_within(&self, time: Duration, way: &Way) -> bool {
+        self.way == *way && self.at.elapsed() < time
     }
 }
 

@@ -41,7 +41,7 @@ impl Net {
             // The peer that has the turn has stalled, and may be the one that this phone listens to.
             if (1..=now_ms).contains(&turn_ms) && !channel.is_live() {
                 channel.make_live();
-                channel.doubt();
+                channel.ask_for_news();
             }
             channel.note_own(digest);
             channel.due.take_if(|_| !follows);

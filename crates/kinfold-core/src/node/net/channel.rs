@@ -283,6 +283,12 @@ impl Channel {
         self.mailbox_mut().into_iter().for_each(|it| it.is_live = true);
     }
 
+    /// Has a new question follow, which alone can make it live. The answer to an open one does not replace that.
+    pub fn ask_for_news(&mut self) {
+        self.owe_question();
+        self.doubt();
+    }
+
     /// Notes news that the peer has not been sent. Only a phone is told of that.
     pub fn owe_change(&mut self) {
         if let Counterpart::Phone { owes_change } = &mut self.counterpart {

@@ -82,7 +82,8 @@ impl Net {
             let Some(topic) = self.topics.get_mut(&id) else { continue };
             let gone = topic.channels.extract_if(.., |channel| channel.link == link).next();
             if gone.is_some_and(|gone| gone.is_mailbox() && gone.is_live()) {
-                topic.channels.iter_mut().filter(|it| !it.is_live()).for_each(|it| it.doubt());
+                let others = topic.channels.iter_mut().filter(|it| !it.is_live());
+                others.for_each(|it| it.ask_for_news());
             }
             env.due.insert(id);
         }

@@ -56,6 +56,17 @@ fn a_save_and_its_receipts_reach_other_relays_phones_with_no_question() {
 }
 
 #[test]
+fn a_cell_confirms_a_save_before_its_phone_would_probe() {
+    let mut world = founded();
+    world.only(&[OWNER]);
+    world.run_for(5_000);
+    world.put(OWNER, "note", b"hello");
+    world.frames.clear();
+    world.run_for(400);
+    assert!(world.frames.iter().any(|(_, to, _)| *to == OWNER));
+}
+
+#[test]
 fn no_save_under_a_new_key_overtakes_its_key_shares_and_keeps_a_device_from_saving() {
     for relay in TWINS {
         let mut world = founded();
