@@ -20,6 +20,7 @@ mod folders;
 mod handovers;
 mod invitations;
 mod leaving;
+mod loans;
 mod lock;
 mod mailbox;
 mod model;
