@@ -164,6 +164,14 @@ fn phase(run: &Run, index: usize) -> Section {
     let units = [returned, ("save", usage.of_hosts(Column::Saves))];
     if let Some((what, count)) = units.into_iter().find(|&(_, count)| count > 0.0) {
         section.line(format!("CPU ms a {what}"), each(Column::CpuMs, count));
+        if run.cells > 0 {
+            let [rounds, pulls, statements] = [Column::Rounds, Column::Pulls, Column::Statements]
+                .map(|column| number(usage.of_all(column) / count));
+            section.line(
+                format!("cells' work a {what}"),
+                format!("{rounds} rounds, {pulls} pulls, {statements} statements"),
+            );
+        }
     }
     section.line("facts stored", each(Column::Stored, 1.0));
     section.line("MB sent", each(Column::SentBytes, 1e6));

@@ -170,6 +170,12 @@ pub enum Column {
     MachineSentBytes,
     /// The same for received bytes.
     MachineReceivedBytes,
+    /// The rounds that a relay of a cell began, once for each of their mailboxes.
+    Rounds,
+    /// The times that it pulled a mailbox from a twin.
+    Pulls,
+    /// The statements that phones gave it.
+    Statements,
 }
 
 /// A piece of a sampled identity's script or history. Times are seconds since 1970.

@@ -24,10 +24,13 @@ const SETTINGS_WAIT: Duration = Duration::from_secs(5);
 /// The share of a `cold` phase after which a server that joins it is no longer started again.
 const COLD_SHARE: f64 = 0.25;
 /// The running totals that a relay's metrics give.
-const METRICS: [(&str, Column); 3] = [
+const METRICS: [(&str, Column); 6] = [
     ("kinfold_tcp_sent_bytes_total ", Column::SentBytes),
     ("kinfold_facts_stored_total ", Column::Stored),
     ("kinfold_busy_sent_total ", Column::Busy),
+    ("kinfold_rounds_total ", Column::Rounds),
+    ("kinfold_pulls_total ", Column::Pulls),
+    ("kinfold_statements_stored_total ", Column::Statements),
 ];
 
 /// What each of the first machines is. With no cells they are all separate relays. The first of
