@@ -232,6 +232,11 @@ impl Kind {
         self.is_passing() || matches!(self, Self::Stance | Self::Closing | Self::Revoked)
     }
 
+    /// Whether it may change who can read the journal.
+    pub fn may_change_access(self) -> bool {
+        self.is_agreement() || self.is_public()
+    }
+
     /// Whether those who may read only the commits may read it too.
     pub fn is_public(self) -> bool {
         matches!(self, Self::Stance | Self::Revoked)

@@ -208,11 +208,8 @@ impl News {
 
     /// Whether it may change who can read the journal.
     pub fn may_change_access(&self) -> bool {
-        let is_public = |statement: &Statement| statement.kind().is_public();
-        !self.is_routine()
-            && (self.is_step()
-                || matches!(self, Self::Epoch { .. })
-                || matches!(self, Self::Statement(it) if is_public(it)))
+        matches!(self, Self::Epoch { .. })
+            || matches!(self, Self::Statement(it) if it.kind().may_change_access())
     }
 }
 

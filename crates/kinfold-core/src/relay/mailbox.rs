@@ -1,5 +1,6 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
+mod borrowing;
 mod dropping;
 mod had;
 mod keeping;
@@ -19,7 +20,7 @@ use super::offers::Offers;
 use super::refill::{Gaps, Term};
 use super::slip::{Openings, Slip};
 use super::stake::{Stake, Tick};
-use super::twins::Passed;
+use super::twins::{Passed, Terms};
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Compacted, Journal, News};
@@ -50,6 +51,8 @@ pub(super) struct Mailbox {
     /// The stake of its last change that phones can see.
     changed: Option<Arc<Stake>>,
     effects: Effects,
+    /// While it takes an offer that it may borrow.
+    terms: Option<Box<Terms>>,
     refill: Refill,
     twinning: twinning::Twinning,
 }

@@ -114,7 +114,11 @@ impl Model for Without {
             next.push(State { has_lenders_word: true, ..now });
         }
         if self.may_show(now) {
-            next.push(State { is_shown: true, has_removed_phone_seen: !borrower.has_removal, ..now });
+            next.push(State {
+                is_shown: true,
+                has_removed_phone_seen: !borrower.has_removal,
+                ..now
+            });
         }
         for (index, relay) in now.relays.into_iter().enumerate() {
             let mut synced = now.with(index, |it| it.has_synced_save = it.has_save);

@@ -8,6 +8,7 @@ use crate::relay::cache::Cache;
 use crate::relay::commits::Fuse;
 use crate::relay::objects::Bulk;
 use crate::relay::stake::{Outcome, Post, Stake};
+use crate::relay::twins::Terms;
 use crate::relay::{Bin, Inbox, Mailboxes};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{Access, proposed_phones};
@@ -215,6 +216,7 @@ impl Mailbox {
         }
         let (bytes_before, bulk) = (replica.journal.total_bytes(), Bulk::of(&replica.journal));
         let digest_before = (!relay.is_alone()).then(|| replica.journal.digest());
+        let terms = self.take_terms();
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
@@ -238,16 +240,26 @@ impl Mailbox {
             self.save(relay)?;
         }
         self.weigh(&relay.cache);
-        self.put_at_stake(relay, is_newly_dirty);
+        self.put_at_stake(relay, is_newly_dirty, terms)?;
         Ok(result)
     }
 
-    fn put_at_stake(&mut self, relay: &Mailboxes, is_dirty: bool) {
+    fn put_at_stake(
+        &mut self,
+        relay: &Mailboxes,
+        is_dirty: bool,
+        terms: Option<Box<Terms>>,
+    ) -> Result<()> {
         let Effects { is_change, shows, is_urgent, posts, .. } = std::mem::take(&mut self.effects);
         if is_change && relay.is_alone() {
             self.changed = Some(relay.join(self.id));
         } else if is_dirty {
             relay.join(self.id);
+        }
+        if let Some(terms) = terms.filter(|_| !is_change && !posts.is_empty() && self.lacks_cover())
+        {
+            self.save(relay)?;
+            self.borrow(relay, *terms)?;
         }
         if !relay.is_alone() && (is_change || ((shows || !posts.is_empty()) && self.lacks_cover()))
         {
@@ -260,6 +272,7 @@ impl Mailbox {
             }
             None => posts.into_iter().for_each(|post| post()),
         }
+        Ok(())
     }
 
     fn set_rows(&mut self, relay: &Mailboxes, store: Box<dyn Store>) -> Result<()> {

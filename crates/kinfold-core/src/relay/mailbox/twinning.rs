@@ -230,8 +230,7 @@ impl Mailbox {
         Ok(digest.map(|digest| (digest, std::mem::take(&mut self.twinning.unsent))))
     }
 
-    /// Stores a twin's goods. They are shown only after a round of this relay's own, since the twin may not have
-    /// synced them.
+    /// Stores a twin's goods. They are shown only after a round or a loan, since the twin may not have synced them.
     pub fn take_from_twin(
         &mut self,
         relay: &Mailboxes,
@@ -318,7 +317,12 @@ impl Mailbox {
 
     /// Has all that is shown from now on wait for the next round.
     pub(super) fn await_round(&mut self, relay: &Mailboxes) {
-        (self.changed, self.twinning.cover) = (relay.join_round(self.id), Cover::Whole);
+        self.cover_with(relay.join_round(self.id));
+    }
+
+    /// Has `stake` stand for all that it holds.
+    pub(super) fn cover_with(&mut self, stake: Option<Arc<Stake>>) {
+        (self.changed, self.twinning.cover) = (stake, Cover::Whole);
     }
 
     /// That of the link with this `inbox`, if it listens.

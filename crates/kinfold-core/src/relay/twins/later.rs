@@ -14,8 +14,9 @@ pub fn with_new_goods(mut frame: &[u8], id: JournalId) -> Option<Vec<u8>> {
     while !frame.is_empty() {
         let (mut messages, mut message) = (Vec::new(), TwinMessage::take(&mut frame)?);
         if message.mailbox() == Some(id)
-            && let TwinMessage::Offer(Offer { goods, .. }) | TwinMessage::Page { goods, .. } =
-                &mut message
+            && let TwinMessage::Offer(Offer { goods, .. })
+            | TwinMessage::Lends(Offer { goods, .. }, _)
+            | TwinMessage::Page { goods, .. } = &mut message
         {
             let mut left = goods.messages;
             while let Some((first, rest)) = Message::read(left) {

@@ -6,6 +6,7 @@ use std::task::Waker;
 
 use super::gifts::Gifts;
 use super::inflow::Inflow;
+use super::loans::Lender;
 use super::offers::Try;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
@@ -25,6 +26,7 @@ pub struct TwinLink {
     pub(super) lane: TwinLane,
     /// The twin's outbox for its lane shares this for as long as the link lasts.
     end: Arc<OnceLock<TwinEnd>>,
+    pub(super) lender: Arc<Lender>,
     pub(super) gifts: Mutex<Gifts>,
     inflow: Mutex<Inflow>,
 }
@@ -94,7 +96,8 @@ impl TwinLink {
             TwinLane::Move => (Peer::Other(site), TwinLane::Bulk),
             lane => (Peer::Twin(site), lane),
         };
-        let link = Self { relay: relay.clone(), site, peer, lane, end, gifts, inflow };
+        let lender = Lender::new(&end);
+        let link = Self { relay: relay.clone(), site, peer, lane, end, lender, gifts, inflow };
         if let Err(end) = link.open(revision, waker, now) {
             link.end.get_or_init(|| end);
         }
@@ -256,15 +259,19 @@ impl TwinLink {
     fn handle(&self, message: TwinMessage, now: Time) -> Result<()> {
         match (message, self.lane) {
             (TwinMessage::Offer(offer), TwinLane::Rounds) => {
-                self.on_offer(offer, Try::First, now)?
+                self.on_offer(offer, (Try::First, None), now)?
             }
             (TwinMessage::Insists(offer), TwinLane::Rounds) => {
-                self.on_offer(offer, Try::Last, now)?
+                self.on_offer(offer, (Try::Last, None), now)?
             }
             (TwinMessage::Has(has), TwinLane::Rounds) => self.on_has(has, now)?,
+            (TwinMessage::Lends(offer, access), TwinLane::Rounds) => {
+                self.on_offer(offer, (Try::First, Some(access)), now)?
+            }
             (TwinMessage::Differs { round, id }, TwinLane::Rounds) => {
                 self.on_differs(round, id, now)?
             }
+            (TwinMessage::Synced { round }, TwinLane::Rounds) => self.on_synced(round),
             (TwinMessage::Spell(spell), TwinLane::Rounds) => {
                 self.with_twin(|twin| twin.spells.theirs = Some(spell));
             }

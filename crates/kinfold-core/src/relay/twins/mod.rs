@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `rounds.rs` | This relay's rounds, and the stakes that wait for them |
 //! | `offers.rs` | Its part in a twin's rounds |
+//! | `loans.rs` | Showing a twin's offer with no round of its own |
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
 //! | `spells.rs` | For how long each of the three has been in reach |
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
@@ -31,6 +32,7 @@ mod inflow;
 mod later;
 mod layouts;
 mod link;
+mod loans;
 mod memory;
 mod moves;
 mod new_disks;
@@ -62,6 +64,7 @@ pub(super) use self::fills::{Counted, Filler};
 #[cfg(feature = "puppets")]
 pub use self::later::with_new_goods;
 pub use self::link::{TwinEnd, TwinLink};
+pub(super) use self::loans::Terms;
 pub use self::moves::Arrival;
 use self::moves::Peer;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -288,6 +291,7 @@ impl Mailboxes {
             }
         }
         state.begin_due_tours(now);
+        state.review_loans(self);
         let untold = state.give_up_rounds(now);
         let restarted_at = state.restarted_at;
         drop(state);
@@ -333,7 +337,7 @@ impl Mailboxes {
         let copy_ms = state.copy_due_ms();
         of_twins
             .chain(of_others)
-            .chain([chores_ms, copy_ms, state.rounds.give_up_ms()])
+            .chain([chores_ms, copy_ms, state.rounds.give_up_ms(), state.rounds.loans.due_ms()])
             .flatten()
             .min()
     }

@@ -8,6 +8,7 @@ use super::wire::{Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Twin, TwinLane, TwinLink};
 use crate::relay::mailbox::{Fate, Share};
 use crate::relay::{Mailboxes, Revision};
+use crate::wire::Digest;
 use crate::{JournalId, Result, Time};
 
 /// What a twin is told of its offer once this relay has synced.
@@ -40,14 +41,22 @@ impl Reply {
 
 impl TwinLink {
     /// Takes the goods. If the digests differ even then, it says so, and may pull all that the twin holds.
-    pub(super) fn on_offer(&self, offer: Offer, which: Try, now: Time) -> Result<()> {
+    pub(super) fn on_offer(
+        &self,
+        offer: Offer,
+        (which, access): (Try, Option<Digest>),
+        now: Time,
+    ) -> Result<()> {
         let Offer { round, id, digest, goods, lane } = offer;
+        let terms = access.map(|access| self.terms(round, access, now));
         let relay = &self.relay;
         let certainty = relay.certainty_of(id);
         let (fate, ours) = relay.locked(id, |mailbox| -> Result<_> {
             let fate = match relay.awaits_haul_of(goods) {
                 true => Fate::Early,
-                false => mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?,
+                false => mailbox.under_terms(terms, |it| {
+                    it.take_from_twin(relay, (goods, Share::Offered(digest)), now)
+                })?,
             };
             // The next sync must cover all that the digest stands for, even if the mailbox is busy then.
             mailbox.save_or_forget(relay, now)?;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use super::fills::Fill;
+use super::loans::Loans;
 use super::pulls::Cause;
 use super::wire::{Goods, Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink, Twins};
@@ -36,6 +37,7 @@ pub(super) struct Rounds {
     /// Those in the round that is being synced.
     syncing: Vec<JournalId>,
     open: BTreeMap<JournalId, Open>,
+    pub loans: Loans,
 }
 
 /// The mailboxes in the next round. Their lock is taken after that of the [`State`], or without it.
@@ -100,6 +102,10 @@ impl Rounds {
         self.begun
     }
 
+    pub fn last_synced(&self) -> u64 {
+        self.synced
+    }
+
     pub fn note_end_of_newness(&mut self) {
         self.new_until = self.begun;
     }
@@ -122,13 +128,15 @@ impl Rounds {
     pub fn fail(&mut self, id: JournalId) {
         let next = lock(&self.next.0).remove(&id);
         let sent = self.open.remove(&id).into_iter().flat_map(|open| open.stakes);
-        let stakes = sent.map(|sent| sent.stake).chain(next);
+        let stakes = sent.map(|sent| sent.stake).chain(self.loans.take(id)).chain(next);
         stakes.for_each(|stake| drop(stake.settle(Outcome::Unknown)));
     }
 
     /// The same for all mailboxes.
     pub fn fail_all(&mut self) {
-        let ids = Vec::from_iter(self.open.keys().chain(lock(&self.next.0).keys()).copied());
+        let ids = Vec::from_iter(
+            self.open.keys().chain(self.loans.ids()).chain(lock(&self.next.0).keys()).copied(),
+        );
         ids.into_iter().for_each(|id| self.fail(id));
     }
 
@@ -152,8 +160,9 @@ impl Rounds {
         let next = self.next.take();
         for (id, stake) in &next {
             stake.note_sent();
-            let sent = Sent { round: self.begun, at_ms: now.monotonic_ms, stake: stake.clone() };
-            self.open.entry(*id).or_default().stakes.push_back(sent);
+            let sent = |stake| Sent { round: self.begun, at_ms: now.monotonic_ms, stake };
+            let stakes = self.loans.take(*id).chain([stake.clone()]);
+            self.open.entry(*id).or_default().stakes.extend(stakes.map(sent));
         }
         self.syncing.extend(next.keys());
         (self.begun, next)
@@ -240,6 +249,7 @@ impl State {
             self.disk.note_round_ended(id, &stake);
             settled.join(stake.settle(if confirms { Outcome::Kept } else { Outcome::Unknown }));
         }
+        settled.join(self.rounds.loans.settle(id, self.rounds.synced));
         settled
     }
 
@@ -310,18 +320,31 @@ impl Mailboxes {
             self.review_twins(twins, &mut state, now);
             offers.clear();
         };
-        let mut offers = Vec::new();
+        let (mut offers, mut is_lending) = (Vec::new(), false);
         let busy = self.for_each_unless_busy(Vec::from_iter(stakes), |id, stake, mailbox| {
+            let may_lend = self.may_lend(id);
             let Some((digest, unsent)) = mailbox.begin_round(self, stake.clone(), now)? else {
                 return Ok(());
             };
             let goods = Goods { messages: &unsent.messages, slip: &unsent.slip };
             let lane = if unsent.is_partial { TwinLane::Bulk } else { TwinLane::Rounds };
-            encode_into(&mut offers, &TwinMessage::Offer(Offer { round, id, digest, goods, lane }));
+            let offer = Offer { round, id, digest, goods, lane };
+            let message = if may_lend
+                && !goods.messages.is_empty()
+                && let Some(access) = mailbox.access_digest(self, now)?
+                && self.may_lend(id)
+            {
+                is_lending = true;
+                TwinMessage::Lends(offer, access)
+            } else {
+                TwinMessage::Offer(offer)
+            };
+            encode_into(&mut offers, &message);
             (offers.len() >= TWIN_FRAME_BYTES_FULL).then(|| send(&mut offers));
             Ok(())
         })?;
         (!offers.is_empty()).then(|| send(&mut offers));
+        twins.state().rounds.loans.is_lending = is_lending;
         for (id, _) in busy {
             twins.state().rounds.put_off(id);
             self.urge_round();
@@ -342,8 +365,10 @@ impl Mailboxes {
             }
         }
         state.rounds.synced = state.rounds.begun;
+        state.tell_borrowers();
         let synced = std::mem::take(&mut state.rounds.syncing);
-        let settled = state.settle_each(synced);
+        let mut settled = state.settle_each(synced);
+        settled.join(state.review_loans(self));
         drop((state, settled));
     }
 }

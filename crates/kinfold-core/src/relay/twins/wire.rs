@@ -78,6 +78,12 @@ pub(super) enum TwinMessage<'a> {
     /// In reply, if that digest is not the sender's either: its own as of now, for the same round and with no goods.
     #[serde(borrow)]
     Insists(Offer<'a>),
+    /// In place of an offer with goods, since the second revision: the sender is sure, and has this access digest.
+    Lends(#[serde(borrow)] Offer<'a>, Digest),
+    /// Follows the last of those in a round, once the sender has synced that.
+    Synced {
+        round: u64,
+    },
 }
 
 /// The bodies that the sender has lost with some objects.
@@ -202,6 +208,7 @@ impl<'a> TwinMessage<'a> {
             Self::Offer(Offer { id, .. })
             | Self::Insists(Offer { id, .. })
             | Self::Has(Has { id, .. })
+            | Self::Lends(Offer { id, .. }, _)
             | Self::Differs { id, .. }
             | Self::Want(Want { id, .. })
             | Self::Page { id, .. }
