@@ -5,4 +5,6 @@
 - **Fix:** an order's time counts up to 2^48 ms, which leaves nearly all numbers for later orders. `is_obeyed` also demands that the journal is as ordered.
 - **Rejected:** refusing times that are far ahead of the relay's clock. A relay with a wrong clock would then refuse every ban, or take any.
 - **Test:** `an_order_with_the_latest_time_can_be_undone`, and the case of this name.
-- **Cost:** none. A highest number that a relay had stored before this still cannot be passed, but `--lift` now says that it has failed.
+- **Cost:** none.
+- **A highest number that was stored before this** still could not be passed. So numbers now have 128 bits, and those that fit 64 keep their bytes (`a_ban_with_the_highest_number_that_an_earlier_release_could_store_can_be_lifted`).
+  Reading high numbers as lower ones was rejected, since any such rule has a highest number too. A twin of 1f96463d cannot read the slip of that one journal once its ban is lifted, so upgrade all three first.

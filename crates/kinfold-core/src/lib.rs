@@ -69,13 +69,13 @@ pub use pass::Pass;
 #[cfg(feature = "puppets")]
 pub use relay::with_new_goods;
 pub use relay::{
-    Arrival, BanOrder, Berth, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts,
-    CellFigures, Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts, Forwarder, Front,
-    Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName, PUSH_REQUEST_MS,
-    PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason, PushWays,
-    Quarantine, RelayNode, Revision, Search, Stint, StoreDepot, TEND_MS, TakenOrder, Trunk,
-    TrunkEnd, TrunkOutput, TwinEnd, TwinFigures, TwinLane, TwinLink, TwinOutput, Visit, Waking,
-    Warrant,
+    Arrival, BanNumber, BanOrder, Berth, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell,
+    CellCounts, CellFigures, Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts,
+    Forwarder, Front, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName,
+    PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason,
+    PushWays, Quarantine, RelayNode, Revision, Search, Stint, StoreDepot, TEND_MS, TakenOrder,
+    Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures, TwinLane, TwinLink, TwinOutput, Visit,
+    Waking, Warrant,
 };
 pub use relay::{backups as backup, import};
 pub use rendezvous::mailboxes;

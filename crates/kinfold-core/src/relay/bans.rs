@@ -15,6 +15,9 @@ use super::stake::{Outcome, Stake};
 use super::{Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
+/// It is wider than any that an order can set, or that an earlier release has stored. So there is always a higher one.
+pub type BanNumber = u128;
+
 /// An operator's order to ban a journal, or to lift its ban.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BanOrder {
@@ -30,13 +33,13 @@ pub struct TakenOrder {
     pub is_change: bool,
     id: JournalId,
     is_banned: bool,
-    number: u64,
+    number: BanNumber,
     stake: Arc<Stake>,
 }
 
 #[derive(Default)]
 pub(super) struct BanNumbers {
-    all: RwLock<BTreeMap<JournalId, u64>>,
+    all: RwLock<BTreeMap<JournalId, BanNumber>>,
     has_changed: AtomicBool,
     copying: Mutex<()>,
 }
@@ -89,7 +92,7 @@ impl Mailboxes {
     }
 
     /// Takes back what [`copy_bans`](Self::copy_bans) has written. Call it before the first visit.
-    pub fn recall_bans(&self, copy: BTreeMap<JournalId, u64>, now: Time) -> Result<()> {
+    pub fn recall_bans(&self, copy: BTreeMap<JournalId, BanNumber>, now: Time) -> Result<()> {
         for (id, number) in copy.into_iter().filter(|(id, _)| !self.is_foreign(*id)) {
             self.ban_numbers.note(id, number);
             self.look_into(id, now, |mailbox, replica| mailbox.review_ban(replica, self, now))?;
@@ -100,7 +103,7 @@ impl Mailboxes {
     }
 
     /// Has `write` store the number of each journal that was ever banned, if any has changed.
-    pub fn copy_bans(&self, write: impl FnOnce(BTreeMap<JournalId, u64>)) {
+    pub fn copy_bans(&self, write: impl FnOnce(BTreeMap<JournalId, BanNumber>)) {
         let BanNumbers { all, has_changed, copying } = &self.ban_numbers;
         let _only = lock(copying);
         if has_changed.swap(false, SeqCst) {
@@ -111,11 +114,11 @@ impl Mailboxes {
 }
 
 impl BanNumbers {
-    pub fn of(&self, id: JournalId) -> u64 {
+    pub fn of(&self, id: JournalId) -> BanNumber {
         self.all.read().unwrap_or_else(PoisonError::into_inner).get(&id).copied().unwrap_or(0)
     }
 
-    pub fn note(&self, id: JournalId, number: u64) {
+    pub fn note(&self, id: JournalId, number: BanNumber) {
         if number > self.of(id) {
             self.write().insert(id, number);
             self.has_changed.store(true, SeqCst);
@@ -128,7 +131,7 @@ impl BanNumbers {
         self.has_changed.fetch_or(count > 0, SeqCst);
     }
 
-    fn write(&self) -> RwLockWriteGuard<'_, BTreeMap<JournalId, u64>> {
+    fn write(&self) -> RwLockWriteGuard<'_, BTreeMap<JournalId, BanNumber>> {
         self.all.write().unwrap_or_else(PoisonError::into_inner)
     }
 }

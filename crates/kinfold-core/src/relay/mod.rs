@@ -47,7 +47,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use self::alone::Alone;
-pub use self::bans::{BanOrder, TakenOrder};
+pub use self::bans::{BanNumber, BanOrder, TakenOrder};
 pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
 pub use self::forwarding::{
     Berth, Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use itertools::Itertools;
-use kinfold_core::{BanOrder, JournalId, Mailboxes};
+use kinfold_core::{BanNumber, BanOrder, JournalId, Mailboxes};
 use serde::{Deserialize, Serialize};
 
 use super::Operator;
@@ -65,7 +65,7 @@ impl Operator {
 }
 
 /// The slips have the same, so a copy that is damaged stops nothing.
-pub(crate) fn read_copy(path: &Path) -> BTreeMap<JournalId, u64> {
+pub(crate) fn read_copy(path: &Path) -> BTreeMap<JournalId, BanNumber> {
     let bytes = std::fs::read(path).unwrap_or_else(|error| {
         if error.kind() != ErrorKind::NotFound {
             tracing::warn!(%error, path = %path.display(), "cannot read the copy of the bans");

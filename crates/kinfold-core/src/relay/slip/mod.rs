@@ -29,7 +29,7 @@ use self::gaps::Filling;
 pub(super) use self::gaps::Openings;
 use self::lapse::Lapse;
 use super::absence::Placing;
-use super::bans::BanOrder;
+use super::bans::{BanNumber, BanOrder};
 use super::objects::Spot;
 use crate::ids::encode;
 use crate::rows::{RowKey, Rows, Table};
@@ -47,7 +47,7 @@ pub(super) struct Slip {
     /// The operator's pass, with which the mailbox was founded. Or the service's own, if a twin's list admits the journal.
     pub pass: Option<Pass>,
     /// Each [order](Self::obey) raises it. It is odd while the journal is banned.
-    bans: u64,
+    bans: BanNumber,
     /// How often all its facts have had to go.
     fresh_starts: u64,
     /// How often pending facts have been set aside since nobody has their bodies, and the first body of the last.
@@ -132,7 +132,7 @@ impl Slip {
         Self { device, listed, pass, ..Self::default() }
     }
 
-    pub fn bans(&self) -> u64 {
+    pub fn bans(&self) -> BanNumber {
         self.bans
     }
 
@@ -164,13 +164,12 @@ impl Slip {
         } else {
             self.lift_ban(author)
         }
-        self.bans = self
-            .bans
-            .max(given_ms.min(crate::limits::BAN_ORDER_MS_MAX) << 1 | u64::from(is_banned));
+        let least = given_ms.min(crate::limits::BAN_ORDER_MS_MAX) << 1 | u64::from(is_banned);
+        self.bans = self.bans.max(least.into());
     }
 
     /// Takes a higher number from a relay's copy. With no goods to drop it opens no gap, since twins may have lifted that ban.
-    pub fn recall_bans(&mut self, number: u64, has_goods: bool, author: Author) {
+    pub fn recall_bans(&mut self, number: BanNumber, has_goods: bool, author: Author) {
         self.bans = self.bans.max(number);
         if self.is_banned() && has_goods {
             self.gaps.open(Gap::Lost, author);

@@ -96,7 +96,7 @@ struct Relay {
     slip: Vec<u8>,
     body: Option<Body>,
     /// It is not on the disk that is put back.
-    copy: u64,
+    copy: crate::BanNumber,
     /// Its slip has been told that the fact, as the first relay has it, must go.
     knows: bool,
 }

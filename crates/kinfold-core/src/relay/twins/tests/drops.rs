@@ -187,6 +187,19 @@ fn an_order_with_the_latest_time_can_be_undone() {
 }
 
 #[test]
+fn a_ban_with_the_highest_number_that_an_earlier_release_could_store_can_be_lifted() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    let (now, copy) = (trio.now(), [(people.id, u64::MAX.into())]);
+    trio.relay(A).mailboxes().recall_bans(copy.into(), now).unwrap();
+    assert_eq!(trio.refuses(&people), [true; 3]);
+    for is_banned in [false, true, false] {
+        assert!(trio.order(B, &people, is_banned));
+        assert_eq!(trio.refuses(&people), [is_banned; 3]);
+    }
+}
+
+#[test]
 fn an_admission_outlasts_every_relay_whose_list_had_it() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);
