@@ -80,7 +80,10 @@ impl Removals {
     /// Whether a device proposes the removal of `phone`, and `phone` does not propose that one's. So an owner
     /// whom a thief removes first gets her facts back by removing him.
     fn is_leaving(&self, journal: &Journal, phone: PeerKey) -> bool {
-        let Some(seat) = journal.epoch.device_on(phone).map(|it| it.seat.key) else { return false };
+        journal.epoch.device_on(phone).is_some_and(|it| self.is_seat_leaving(it.seat.key))
+    }
+
+    fn is_seat_leaving(&self, seat: SeatKey) -> bool {
         let is_answered = |by| self.proposed.iter().any(|it| (it.by, it.of) == (seat, by));
         self.proposed.iter().any(|it| it.of == seat && !is_answered(it.by))
     }
@@ -156,10 +159,14 @@ impl Reader {
                 Motion::Recover(request) if request.seat.phone() == self.peer => {
                     if poll.eligible(journal).contains(id) { Access::Full } else { Access::Commits }
                 }
-                Motion::Change { change: Change::Deal { circle, .. }, .. }
+                Motion::Change { change: Change::Deal { circle, .. }, proposer, .. }
                     if circle.guardians.iter().any(|seat| is_held_by(journal, seat, self.peer)) =>
                 {
-                    Access::Full
+                    // Or a thief would fetch the facts with another phone.
+                    match Removals::of(journal, rows)?.is_seat_leaving(*proposer) {
+                        true => Access::Commits,
+                        false => Access::Full,
+                    }
                 }
                 _ => Access::None,
             });

@@ -155,6 +155,35 @@ fn a_leaving_device_still_saves_and_gets_facts_again_by_removing_its_remover() {
 }
 
 #[test]
+fn nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving() {
+    for (is_first, (name, mut world)) in
+        [true, false].into_iter().flat_map(|it| worlds().map(move |world| (it, world)))
+    {
+        let newcomer = SPARE[0];
+        world.only(&[OWNER, STOLEN, newcomer]);
+        let mut holders = world.call(STOLEN, Node::holders).unwrap();
+        holders.guardians[0] = world.enlist(STOLEN, Role::Guardian, &[newcomer])[0];
+        (!is_first).then(|| remove(&mut world, STOLEN));
+        world.propose(STOLEN, Operation::SetHolders(holders));
+        world.run_for(30_000);
+        is_first.then(|| remove(&mut world, STOLEN));
+        let save = world.put(OWNER, "password", b"new");
+        let has_save = |world: &mut World| {
+            world.only(&[]);
+            world.only(&[OWNER, STOLEN, newcomer]);
+            world.run_for(60_000);
+            let frames = world.frames.iter().filter(|it| it.1 == newcomer);
+            frames
+                .flat_map(|it| tap::lineages(&it.2, world.journal))
+                .any(|it| it.chain.contains(&save.fact))
+        };
+        assert!(!has_save(&mut world), "{name}, {is_first}");
+        world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
+        assert!(has_save(&mut world), "{name}, {is_first}");
+    }
+}
+
+#[test]
 fn a_removal_that_loses_its_epoch_holds_again_before_the_next_save_leaves() {
     let mut world = World::new(2);
     world.only(&[]);
@@ -188,6 +217,22 @@ fn nor_does_a_mailbox_that_has_missed_the_commit_bring_a_save_from_before_it() {
     world.only(&GUARDIANS);
     world.wake(&[OWNER]);
     assert!(world.acked(OWNER, save));
+}
+
+/// A removal is proposed for one epoch, and the mailbox holds the save by then.
+#[test]
+#[should_panic = "he has read it"]
+fn known_issue_a_stolen_device_gets_no_later_save_though_its_rotation_beats_the_removal() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.propose(STOLEN, Operation::Rotate);
+    world.wake(&[STOLEN, 2, 3, 4]);
+    remove(&mut world, STOLEN);
+    world.put(OWNER, "password", b"new");
+    world.wake(&[OWNER, 2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    meet(&mut world, &[], &[NEAR, FAR]);
+    assert!(!has_read(&mut world, b"new"), "he has read it");
 }
 
 #[test]

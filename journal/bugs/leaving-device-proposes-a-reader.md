@@ -1,0 +1,11 @@
+# A device under removal fetched new saves with a second phone
+
+- **Found by:** a reading of [the rule for leaving devices](../leaving.md) (a model).
+- **Showed:** the thief proposed another phone of his as a guardian. That phone was sent the password which the owner had saved after "remove", and his device has the key.
+- **Cause:** a newcomer may copy the journal as soon as any device proposes it, with no yes.
+- **Fix:** a proposal gives its newcomers no facts while its proposer is leaving.
+- **Argument (R11):** this only takes facts from a phone that has no seat, and by the test that takes them from its proposer. So all that the model shows for that device holds for the phone, and the model is unchanged.
+  No step waits for it that a thief could not hold up before: an owner whom he removes first gives her newcomers the facts back as she gets her own, by removing him.
+- **Test:** `nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving`.
+- **Cost:** an honest guardian change waits if its device is being removed.
+- **Left open:** a removal that loses its epoch (`known_issue_a_stolen_device_gets_no_later_save_though_its_rotation_beats_the_removal`), and one that waits behind another.
