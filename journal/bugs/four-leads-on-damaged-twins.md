@@ -11,5 +11,4 @@
 
 **Cost.** The sweep reads about seven small lists for each of the eight mailboxes that it visits in a second.
 
-**Left open.** One bad piece makes a relay drop the whole mailbox. If each relay that has a pending save has damage there at once, the cell loses it, and the mailbox gets a gap (`known_issue_a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it`).
-The scrub makes that rarer. A cure would keep the readable runs aside, and take them back once a twin has given those before them.
+A fifth is in [one-bad-leaf-drops-the-mailbox.md](one-bad-leaf-drops-the-mailbox.md).

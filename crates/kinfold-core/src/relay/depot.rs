@@ -106,7 +106,7 @@ impl Losses {
 /// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.
 ///
 /// A bin's [`Store::commit`] is atomic, and does not wait for the disk: what was committed is durable
-/// after the next [`sync`](Self::sync). A bin that fails with [`DiskError::Damaged`] is forgotten.
+/// after the next [`sync`](Self::sync). A bin that fails with [`DiskError::Damaged`] is forgotten or salvaged.
 pub trait Depot: Send + Sync {
     /// The rows of `bin`. One that has none takes no room. This may wait for the disk.
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError>;
@@ -274,10 +274,7 @@ impl Depot for StoreDepot {
     }
 
     fn sync(&self) -> Result<(), DiskError> {
-        let Shared { store, uncommitted, .. } = &mut *lock(&self.0);
-        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.committed))?;
-        store.commit()?;
-        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.latest))
+        lock(&self.0).sync_and(|_| Ok(()))
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
@@ -336,6 +333,19 @@ impl Shared {
     fn note_change(&mut self, key: Vec<u8>, before: Option<Vec<u8>>, after: Option<Vec<u8>>) {
         self.uncommitted.entry(key).or_insert(Change { committed: before, latest: None }).latest =
             after;
+    }
+
+    /// Runs `work` while the store has only what is synced.
+    fn sync_and<T>(
+        &mut self,
+        work: impl FnOnce(&mut dyn Store) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let Self { store, uncommitted, .. } = self;
+        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.committed))?;
+        store.commit()?;
+        let result = work(store.as_mut())?;
+        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.latest))?;
+        Ok(result)
     }
 
     fn commit_bin(&mut self, prefix: &[u8]) {
@@ -411,8 +421,17 @@ impl Store for Prefixed {
         Ok(())
     }
 
+    /// The one store is salvaged as a whole, so this fails if another bin is damaged too.
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
-        Ok(None)
+        let (mut shared, prefix) = (lock(&self.depot.0), &self.prefix);
+        shared.measure(&[], prefix)?;
+        shared.measure(&self.key(&[u8::MAX; 64]), &[u8::MAX])?;
+        let own = shared.uncommitted.iter_mut().filter(|(key, _)| key.starts_with(prefix));
+        own.for_each(|(_, it)| it.latest = it.committed.clone());
+        let lost = shared.sync_and(|store| store.salvage())?;
+        shared.recount()?;
+        let inside = |key: &[u8]| key.strip_prefix(&prefix[..]).unwrap_or_default().to_vec();
+        Ok(lost.map(|lost| lost.iter().map(|it| inside(it.start())..=inside(it.end())).collect()))
     }
 }
 

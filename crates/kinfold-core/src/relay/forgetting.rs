@@ -95,6 +95,11 @@ pub(super) fn start_again(journal: &mut Journal, rows: &mut Rows, wall_s: u64) -
     forgotten.extend(journal.heads(rows, &safe)?);
     forgotten.truncate(HEADS_MAX);
     rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
+    put_facts_in_tail(journal, rows, wall_s)
+}
+
+/// The same, without reading a fact or asking for any.
+pub(super) fn put_facts_in_tail(journal: &mut Journal, rows: &mut Rows, wall_s: u64) -> Result<()> {
     // An earlier tail may have the only copy of a pending save. Members give its statements again.
     let mut first = first_waiting(journal, rows)?;
     if first + TAILS_MAX <= journal.root.number {

@@ -4,6 +4,7 @@ mod borrowing;
 mod dropping;
 mod had;
 mod keeping;
+mod salvaging;
 mod slipping;
 mod telling;
 mod twinning;
@@ -620,8 +621,8 @@ impl Mailbox {
         if !was_awaited && Refill::is_awaited(journal, rows)? {
             self.have_all_compare();
         }
-        if taken.has_stored_facts && forgetting::take_back_tail(journal, rows)? {
-            self.tell_all(now);
+        if taken.has_stored_facts {
+            self.take_back_tail((journal, rows), now)?;
         }
         Ok(())
     }

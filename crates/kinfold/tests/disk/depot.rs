@@ -411,7 +411,9 @@ fn a_depot_reports_each_mailbox_that_it_drops_and_any_damage_to_its_index() {
     depot.purge().unwrap();
     (0..20).for_each(|_| depot.tidy().unwrap());
     assert_eq!(depot.take_losses(), Losses { mailboxes: vec![listed.id], has_unnamed: false });
-    assert_eq!(depot.mailbox_count().unwrap(), 1);
+    let read = depot.open(Bin::Mailbox(listed.id)).and_then(|mut it| it.scan(&[], &[u8::MAX], 9));
+    assert!(matches!(read, Err(DiskError::Damaged(_))));
+    assert_eq!(depot.scrub(), Ok(vec![Bin::Mailbox(listed.id)]));
     drop(depot);
 
     let index = dir.path().join("index");

@@ -135,3 +135,33 @@ fn a_folder_that_has_gone_back_stays_another_one_though_its_new_number_found_no_
     disk.set_fault(None);
     assert_ne!(start(dir.path()).unwrap().1, before);
 }
+
+#[test]
+fn a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_cleaning_meets_it_first() {
+    for is_cleaned in [false, true] {
+        let (dir, bin) = (tempdir_in_memory(), Bin::Mailbox(ONE));
+        let (depot, _) = start(dir.path()).unwrap();
+        let mut rows = depot.open(bin).unwrap();
+        rows.put(&Bin::DIGEST_KEY, &[1; 8]).and_then(|()| rows.commit()).unwrap();
+        drop(rows);
+        (1..=3).for_each(|key| commit(&depot, ONE, key, 200_000).unwrap());
+        depot.sync().unwrap();
+        let spoilt = last_segment(dir.path());
+        flip_bit(&spoilt, 8 * 100_000);
+        if is_cleaned {
+            depot.purge().unwrap();
+            (0..20).for_each(|_| depot.tidy().unwrap());
+            assert!(!spoilt.exists());
+        }
+        assert!((0..20).any(|_| depot.scrub().unwrap() == [bin]));
+
+        let mut rows = depot.open(bin).unwrap();
+        assert_eq!(rows.salvage(), Ok(Some(vec![vec![1]..=vec![1]])));
+        assert_eq!(depot.take_losses().mailboxes, [ONE][..usize::from(is_cleaned)]);
+        rows.commit().and_then(|()| depot.tidy()).unwrap();
+        drop((rows, depot));
+        let (depot, _) = start(dir.path()).unwrap();
+        assert_eq!([1, 2, 3].map(|key| has(&depot, ONE, key)), [false, true, true]);
+        assert!((0..20).all(|_| depot.scrub().unwrap().is_empty()));
+    }
+}

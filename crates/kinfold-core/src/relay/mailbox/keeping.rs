@@ -180,19 +180,16 @@ impl Mailbox {
         })
     }
 
-    /// The same for one that has lost rows. In a cell, its twins then refill it.
-    pub fn forget_damaged(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
-        relay.note_damage(self.id)?;
-        self.forget(relay, now)
-    }
-
-    /// Drops what it has in memory, since the depot may have lost that.
+    /// Drops what it has in memory, since the depot may have lost that. Then it takes back what was salvaged.
     pub fn read_again(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
         self.save_or_forget(relay, now)?;
         self.unload(relay);
         self.twinning.life += 1;
         self.have_all_compare();
-        Ok(())
+        self.look(relay, now, |it, Replica { journal, rows, .. }| {
+            it.take_back_tail((journal, rows), now)
+        })?;
+        self.save_or_forget(relay, now)
     }
 
     /// Takes the replica out, to work on it.
@@ -316,7 +313,7 @@ impl Mailbox {
         }
     }
 
-    fn unload(&mut self, relay: &Mailboxes) {
+    pub(super) fn unload(&mut self, relay: &Mailboxes) {
         if let Some(replica) = self.replica.take() {
             relay.cache.charge(replica.memory_bytes, 0);
         }

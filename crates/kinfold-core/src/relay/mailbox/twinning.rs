@@ -360,6 +360,9 @@ impl Mailbox {
             self.effects.posts.push(needs);
         }
         self.follow_news((journal, rows), before, (relay, None), now)?;
+        if taken.has_stored_facts {
+            self.take_back_tail((journal, rows), now)?;
+        }
         Ok(match taken.has_missed {
             _ if is_short => Fate::Dropped,
             true => Fate::Early,

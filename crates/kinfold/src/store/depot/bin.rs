@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use super::head::Head;
 use super::shelf::{Change, Shelf};
+use crate::store::blocks::readable;
 use crate::store::page::{malformed, put_bytes, put_number, take_entry, take_number};
 
 const LEAF_BYTES_FULL: usize = 128 << 10;
@@ -174,6 +175,14 @@ impl<S: Shelf> OpenBin<S> {
         Ok(())
     }
 
+    /// Returns its keys.
+    fn drop_leaf(&mut self, index: usize) -> KeyRange {
+        let leaf = self.leaves.remove(index);
+        self.hold(self.held_bytes - leaf.held_bytes);
+        (self.is_changed, self.has_new_leaves) = (true, true);
+        leaf.first.to_vec()..=leaf.last.to_vec()
+    }
+
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         let row_bytes = |bytes: Option<usize>| bytes.map_or(0, |bytes| (key.len() + bytes) as u64);
         let before = row_bytes(self.head.set(key, value));
@@ -278,9 +287,7 @@ impl<S: Shelf> Store for OpenBin<S> {
             self.leaves.get(index).filter(|leaf| &leaf.first[..] < to && from < to)
         {
             if from <= &leaf.first[..] && &leaf.last[..] < to {
-                let leaf = self.leaves.remove(index);
-                self.hold(self.held_bytes - leaf.held_bytes);
-                (self.is_changed, self.has_new_leaves) = (true, true);
+                self.drop_leaf(index);
             } else {
                 self.take_leaf(index)?;
             }
@@ -326,9 +333,19 @@ impl<S: Shelf> Store for OpenBin<S> {
         Ok(())
     }
 
-    /// A damaged bin is forgotten, and never mended.
+    /// Drops the leaves that cannot be read. It cannot undo a write, so call it first.
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
-        Err(DiskError::Failed("a mailbox cannot be salvaged".into()))
+        if self.is_changed {
+            return Err(DiskError::Failed("a mailbox with changes cannot be salvaged".into()));
+        }
+        let (mut lost, mut index) = (Vec::new(), 0);
+        while index < self.leaves.len() {
+            match readable(self.read_leaf(index, true))? {
+                Some(_) => index += 1,
+                None => lost.push(self.drop_leaf(index)),
+            }
+        }
+        Ok((!lost.is_empty()).then_some(lost))
     }
 }
 

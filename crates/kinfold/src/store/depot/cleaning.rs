@@ -30,6 +30,7 @@ impl Shared {
         unless_full(self.evacuate(&emptied))?;
         let is_long =
             self.log.end() - saved.start > REPLAY_BYTES_MIN.max(REPLAY_SNAPSHOTS * saved.bytes);
+        saved.is_spoilt |= self.has_bad_leaf.swap(false, Relaxed);
         // Until the losses have been taken, the old file is all that tells of them.
         let is_spoilt = saved.is_spoilt && *self.losses.lock() == Losses::default();
         if is_long || is_spoilt || emptied.iter().any(|segment| segment.end() > saved.start) {
@@ -106,7 +107,7 @@ impl Shared {
                 // A record that no longer fits is not written: its bin has dropped that piece.
                 match readable(self.read(name, Some(segment), piece))? {
                     Some(bytes) => drop(self.record(name, Action::Move(piece.at), &[bytes])?),
-                    None => self.forget(name, Some(piece))?,
+                    None => self.give_up(name, piece)?,
                 }
             }
         }

@@ -91,6 +91,9 @@ struct Shared {
     purge: Mutex<Purge>,
     /// Whether the last cleaning has left work for the next.
     is_cleaning: AtomicBool,
+    stumps: scrub::Stumps,
+    /// Whether a leaf has failed to read since the last snapshot. A replay of its record would drop all later ones.
+    has_bad_leaf: AtomicBool,
 }
 
 impl FileDepot {
@@ -146,6 +149,8 @@ impl FileDepot {
             losses: losses.into(),
             purge,
             is_cleaning,
+            stumps: Default::default(),
+            has_bad_leaf: false.into(),
         };
         let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
         saved.is_spoilt = lost > 0 || *shared.losses.lock() != Losses::default();
@@ -310,6 +315,7 @@ impl Shared {
         let segment = self.log.find(piece.at);
         drop(shard);
         self.read(name, segment.as_ref(), piece)
+            .inspect_err(|_| self.has_bad_leaf.store(true, Relaxed))
     }
 
     fn read(

@@ -1,12 +1,14 @@
 //! Reading all pieces in turn. Twins compare only their indexes, so rot would otherwise show when a copy is needed.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use kinfold_core::{Bin, DiskError};
+use parking_lot::Mutex;
 
 use super::Shared;
-use super::index::{Name, Piece};
+use super::index::{Action, CHECKSUM_BYTES, Entry, Name, Piece};
 use crate::store::blocks::{BLOCK_BYTES, readable};
 
 /// One step reads this much, or more if all would take over [`STEPS_MAX`]: two weeks, at one each second.
@@ -14,6 +16,12 @@ const STEP_BYTES_MIN: u64 = 4 << 20;
 const STEPS_MAX: u64 = 14 * 24 * 3600;
 /// A slow disk takes more steps, since the relay's other chores wait meanwhile.
 const STEP_TIME_FULL: Duration = Duration::from_millis(50);
+
+/// A **stump** stands for a leaf that cleaning could not read. No sound piece is as short, and it reads as damaged.
+const STUMP: [u8; 1] = [u8::MAX];
+
+/// The bins that have got a stump since the last step.
+pub(super) type Stumps = Mutex<BTreeSet<Name>>;
 
 /// A place in the index.
 pub(super) struct Scrub {
@@ -32,27 +40,25 @@ impl Scrub {
     /// Returns the bins in which it has met damage.
     pub fn step(&mut self, depot: &Shared) -> Result<Vec<Bin>, DiskError> {
         let mut left_bytes = STEP_BYTES_MIN.max(depot.log.live_bytes() / STEPS_MAX);
-        let (start, mut damaged) = (Instant::now(), Vec::new());
+        let (start, mut damaged) = (Instant::now(), std::mem::take(&mut *depot.stumps.lock()));
+        damaged.retain(|name| depot.has(*name, |it| it.pieces.iter().any(is_stump)));
         while left_bytes > 0 && start.elapsed() < STEP_TIME_FULL {
             let Some((name, piece)) = self.next(depot) else { break };
             left_bytes = left_bytes.saturating_sub(piece.bytes.max(BLOCK_BYTES as u32).into());
             let segment = depot.log.find(piece.at);
             // One that its bin has dropped meanwhile may be gone.
-            if readable(depot.read(name, segment.as_ref(), piece))?.is_none()
-                && depot.shards[name.shard()]
-                    .lock()
-                    .get(&name)
-                    .is_some_and(|it| it.pieces.contains(&piece))
+            if (is_stump(&piece) || readable(depot.read(name, segment.as_ref(), piece))?.is_none())
+                && depot.has(name, |it| it.pieces.contains(&piece))
             {
                 tracing::warn!(
                     position = { piece.at },
                     "part of the log is damaged, so twins refill its mailbox"
                 );
-                damaged.push(name.into());
+                damaged.insert(name);
                 self.left.clear();
             }
         }
-        Ok(damaged)
+        Ok(damaged.into_iter().map(Bin::from).collect())
     }
 
     /// `None` once at the end of the index.
@@ -68,4 +74,25 @@ impl Scrub {
         }
         self.last.zip(self.left.pop())
     }
+}
+
+impl Shared {
+    /// Lets a piece go that cannot be read. Its bin goes too, unless a relay of a cell can salvage the rest.
+    pub(super) fn give_up(&self, name: Name, piece: Piece) -> Result<(), DiskError> {
+        if !self.has(name, |it| it.digest.is_some() && it.split().0.contains(&piece)) {
+            return self.forget(name, Some(piece));
+        }
+        self.note_lost(name);
+        self.record(name, Action::Move(piece.at), &[STUMP.into()])?;
+        self.stumps.lock().insert(name);
+        Ok(())
+    }
+
+    fn has(&self, name: Name, is_so: impl FnOnce(&Entry) -> bool) -> bool {
+        self.shards[name.shard()].lock().get(&name).is_some_and(is_so)
+    }
+}
+
+fn is_stump(piece: &Piece) -> bool {
+    piece.bytes as usize == STUMP.len() + CHECKSUM_BYTES
 }

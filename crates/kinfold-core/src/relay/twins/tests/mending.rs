@@ -2,8 +2,10 @@
 
 use super::certainty::OUT_MS;
 use super::*;
+use crate::journal::Journal;
 use crate::layout::{Move, Partition, Partitions, Stage};
 use crate::relay::Bin;
+use crate::rows::{RowKey, Table};
 
 impl Trio {
     /// Has the journal's partition be at that stage of a move to a second cell, which never starts.
@@ -79,15 +81,52 @@ fn a_full_relay_takes_the_commits_that_come_with_facts() {
     assert_eq!(number, Ok(Some(epoch.number)));
 }
 
-/// A relay drops all of a mailbox for one bad row, and keeps none of its sound facts.
+#[test]
+fn a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it() {
+    // The saves that rot on A and on B. C has only the first.
+    for (rotten, is_c_away) in [([0, 0], false), ([1, 2], false), ([2, 1], true)] {
+        let people = People::new(1);
+        let (mut trio, first) = Trio::with_save(&people);
+        trio.run(2 * OUT_MS);
+        trio.isolate(C);
+        let mut heads = vec![first];
+        for body in 2..5 {
+            let (goods, head) = save(&people, 0, heads.last().copied(), body);
+            assert!(trio.upload(A, &people, [goods]));
+            heads.push(head);
+        }
+        trio.run(2 * OUT_MS);
+        for (site, save) in [A, B].into_iter().zip(rotten) {
+            let row = RowKey::new(1, Table::Segment).index(0).number(heads[save].seq);
+            trio.rot(site, &[StoreDepot::prefix(Bin::Mailbox(people.id)), row.into()].concat());
+            trio.damage(site, &people);
+        }
+        (!is_c_away).then(|| trio.rejoin(C));
+        trio.run(4 * OUT_MS);
+        let copies = if is_c_away { 2 } else { 3 };
+        assert_eq!(trio.synced_copies(&people, heads[3]), copies, "{rotten:?}");
+        assert!(trio.doubts(A, &people), "nothing shows that this was all");
+        for site in [A, B] {
+            let (now, relay) = (trio.now(), trio.relay(site).mailboxes());
+            let tails = relay.look_into(people.id, now, |_, it| Ok(it.journal.tails().count()));
+            assert_eq!(tails, Ok(Some(0)));
+        }
+    }
+}
+
+/// A small mailbox is all in the layers of its head, of which each is a change to those before.
 #[test]
 #[should_panic = "the save is gone"]
-fn known_issue_a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it() {
+fn known_issue_a_save_outlasts_damage_to_the_summary_on_both_relays_that_have_it() {
     let people = People::new(1);
     let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
     trio.isolate(C);
     assert!(trio.upload(A, &people, [goods]));
-    [A, B].into_iter().for_each(|site| trio.damage(site, &people));
+    for site in [A, B] {
+        let row = Journal::root_key(people.id);
+        trio.rot(site, &[StoreDepot::prefix(Bin::Mailbox(people.id)), row.into()].concat());
+        trio.damage(site, &people);
+    }
     trio.run(2 * OUT_MS);
     assert!(trio.synced_copies(&people, head) > 0, "the save is gone");
 }
