@@ -1,6 +1,6 @@
 # A relay that the app no longer lists goes on pushing to a removed token, or to the old handset
 
-Open. **Found by** the tester of clients and connectors (a model). The case of this name shows it.
+**Found by** the tester of clients and connectors (a model). The case of this name shows it.
 
 **Trigger.** No fault. A guardian's app gets other `relays`, while her ward's journal stays on the first one. She runs `push-token remove`, and syncs.
 In the twin (`MOVE=1`) she moves to a new handset, whose app lists the other relay.
@@ -15,4 +15,10 @@ By the code, that lasts for 270 days, or until the provider calls the token dead
 
 **Repeats.** Every time, both ways. Both controls pass. It shows on 1f96463d too.
 
-**Cure to try.** Send a registration with no token to any relay that takes tokens. Do that too when the token changes, on each relay that is not the app's own, or give the new token to those that are in `answers`.
+**Fix.** A relay that is not the app's own is told to drop the token, unless it has taken this very one. It never gets a token. Its answer stands for a day, in a row of its own.
+
+**Rejected.** Withdrawing the token from every such relay. A guardian whose app has moved ahead of her ward's journal would get no more questions from there.
+
+**Test.** `a_former_relay_keeps_a_token_only_until_the_app_gives_that_up_and_gets_no_other`, and the case.
+
+**Cost.** One message and its answer a day, for each such relay that takes tokens. A relay with which the phone no longer syncs cannot be told, and drops the token after 270 days.

@@ -1,6 +1,6 @@
 # In a service of several cells, a wake can succeed without sending the phone's push token
 
-Open. **Found by** the tester of clients and connectors (a model). The case of this name shows it.
+**Found by** the tester of clients and connectors (a model). The case of this name shows it.
 
 **Trigger.** Two cells. The phone's key, and so its token, belongs to one, and all its journals to the other. It sets or removes its token, and syncs as the manual says. The first cell answers later than the second: the script pauses one of its relays for 0.5 s.
 With no fault at all it happened in 2 of 240 first wakes on loopback. A cell that stays the slower one should do it in every wake.
@@ -15,7 +15,13 @@ The forwarder greets that cell with an empty frame that nothing awaits (relay/fo
 
 **Repeats.** Every time, both ways. Both controls pass. It shows on 1f96463d too.
 
-**Cure to try.** Have the forwarder say `TakesTokens` itself, ahead of any answer, or await the first greeting as it does a part with messages. A phone with an unanswered token could also wait for the book.
+**Fix.** If another cell answers first, the forwarder puts the hint `BookFollows` ahead of that. A phone that has anything to register then waits its 3 s for the book.
+
+**Rejected.** A `TakesTokens` from the forwarder, which does not know the book: earlier phones would send a dead token again in each wake. Holding the other cells' answers back: one slow cell would slow the wakes of all.
+
+**Test.** `a_phone_hears_that_it_may_register_before_any_cell_can_end_its_wake`, and the case.
+
+**Cost.** One more kind of message, which earlier phones skip. A wake with a token now lasts until the slower of its cells has answered, for 3 s at most before the book and 3 s after it.
 
 **The case** ends once the wake has succeeded with no answer about the token. It first went on to a recovery, to show the push itself.
 On a machine with a load of 250 on 32 cores, three other guardians once had no question within 60 s of that. It is not traced.

@@ -190,6 +190,8 @@ pub(crate) enum Message {
     Trace(Vec<Head>),
     /// In reply, newest first: a run up to such a head or up to the step before, with hashes in place of its bodies.
     Step(Run),
+    /// From a service, ahead of any answer: [`Self::TakesTokens`] has yet to come from another cell.
+    BookFollows,
 }
 
 /// The least goes first.
@@ -470,6 +472,7 @@ impl Message {
                 | Self::Had(_)
                 | Self::Trace(_)
                 | Self::Step(_)
+                | Self::BookFollows
         )
     }
 

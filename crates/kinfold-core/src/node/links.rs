@@ -100,6 +100,7 @@ impl Node {
                 self.net.disown(&mut self.env, link, &seating, version)
             }
             Message::TakesWarnings => self.net.on_takes_warnings(link),
+            Message::BookFollows => self.net.on_book_follows(&mut self.env, link)?,
             Message::TakesTokens { book } => self.net.on_takes_tokens(&mut self.env, link, book)?,
             Message::Rejected(serial) => {
                 let refusal = Some(crate::PushRefusal::Rejected);

@@ -141,6 +141,7 @@ pub fn each_message() -> Vec<Message> {
         Message::Rejected(Serial(300)),
         Message::Trace(vec![HEAD]),
         Message::Step(run()),
+        Message::BookFollows,
     ]
 }
 

@@ -11,6 +11,7 @@ mod lost_facts;
 mod many_logs;
 mod objects;
 mod passes;
+mod push_tokens;
 mod refills;
 mod vouching;
 mod wards;

@@ -50,6 +50,8 @@ pub struct Front {
     /// The phone's credit, and what it has last been told in `Next`.
     credit_kib: u16,
     told_next: Option<Urgency>,
+    /// The phone's home has been greeted, and no leg has sent anything since.
+    owes_book: bool,
     frames: Vec<Vec<u8>>,
     calls: Vec<Call>,
     used_ms: u64,
@@ -122,6 +124,7 @@ impl Front {
             downloads: Unconfirmed::default(),
             credit_kib,
             told_next: None,
+            owes_book: false,
             frames: Vec::new(),
             calls: Vec::new(),
             used_ms: now_ms,
@@ -318,9 +321,11 @@ impl Front {
         // The home says whether it takes tokens, and spares a phone that is online its pushes.
         let home = self.layout.cell_of(&self.dialler.peer.0);
         let is_due = |leg: &Leg| leg.sent_ms + ALIVE_EVERY_MS <= now.monotonic_ms;
-        let greets = self.forwarder.relay.waking.get().is_some()
-            && self.legs.get(&home).map(Box::as_ref).is_none_or(is_due);
+        let (waking, leg) = (self.forwarder.relay.waking.get(), self.legs.get(&home));
+        let greets = waking.is_some() && leg.map(Box::as_ref).is_none_or(is_due);
+        let brings_book = leg.is_none() && waking.is_some_and(|it| it.takes_tokens);
         if (greets || !for_home.is_empty()) && self.has_leg(home, now) {
+            self.owes_book |= brings_book;
             parts.entry(home).or_insert_with(new_frame).append(&mut for_home);
         }
         parts
@@ -398,7 +403,11 @@ impl Front {
 
     fn pass_on(&mut self, cell: Cell, mut frame: Vec<u8>, now: Time) -> Option<()> {
         let (header, messages) = Header::read(&frame)?;
-        let (general, rest) = cutting::split_general(messages)?;
+        let (mut general, rest) = cutting::split_general(messages)?;
+        if std::mem::take(&mut self.owes_book) && cell != self.layout.cell_of(&self.dialler.peer.0)
+        {
+            general.insert(0, Message::BookFollows);
+        }
         let leg = self.legs.get_mut(&cell)?;
         leg.up.note_confirmed(header)?;
         let end = leg.down.note_received(frame.len(), header.awaits);

@@ -9,7 +9,7 @@ use crate::crypto::SigningSecret;
 use crate::layout::Plan;
 use crate::limits::{LEG_WINDOW_BYTES, Limits};
 use crate::memory::MemoryDisk;
-use crate::relay::{CELL_WAIT_MS, StoreDepot};
+use crate::relay::{CELL_WAIT_MS, PushBudget, PushWays, StoreDepot, Waking};
 use crate::sync::PAGE_JOURNALS;
 use crate::wire::{Awaits, Class, Header, Message, Seating, Urgency, short_name};
 
@@ -131,6 +131,22 @@ fn a_frame_is_confirmed_once_all_its_parts_are_and_after_any_word_against_it() {
     confirm(&second, &[Message::For(IDS[1]), Message::Full { is_final: true }]);
     let [(header, said)] = &rig.hear()[..] else { panic!() };
     assert!(header.received_bytes == bytes && said.contains("Full"));
+}
+
+#[test]
+fn a_phone_hears_that_it_may_register_before_any_cell_can_end_its_wake() {
+    for is_home_late in [true, false] {
+        let mut rig = Rig::new();
+        let ways = PushWays { by_token: Some(Box::new(|_| Ok(()))), ..PushWays::default() };
+        rig.forwarders[FRONT].relay.wake_phones(Waking::new(PushBudget::default(), ways, 0));
+        rig.say(&frame((Awaits::Now, 0, 256), &[Message::For(IDS[1]), Message::Missed]));
+        let [home, other] = [0, 3].map(|relay| rig.leg(relay));
+        (!is_home_late).then(|| confirm(&home, &[Message::TakesTokens { book: [1; 4] }]));
+        confirm(&other, &[Message::For(IDS[1]), Message::Holds([0; 8])]);
+        let first = if is_home_late { "[BookFollows" } else { "[TakesTokens" };
+        let heard = rig.hear();
+        assert!(heard[0].1.starts_with(first), "{heard:?}");
+    }
 }
 
 #[test]

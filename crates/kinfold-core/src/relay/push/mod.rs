@@ -47,7 +47,7 @@ pub const PUSH_REQUEST_MS: u64 = 10_000;
 /// The notes that wait to be planned, and when to look at each phone again.
 pub struct Waking {
     id: u32,
-    takes_tokens: bool,
+    pub(super) takes_tokens: bool,
     rank: Option<Ranking>,
     notes: Mutex<Vec<Note>>,
     marked: Mutex<Vec<Marked>>,

@@ -3,10 +3,13 @@
 //! A relay that takes tokens names its *book* on each link: a number that changes whenever it may have
 //! lost them. A relay drops a dead token without a word, so the phone sends one that is held on every link.
 //! The word that it is dead, or the answer to a removal, stands for a day while that number does.
+//!
+//! Only the relays of the app's own list get the token, since whoever has it may be able to wake the phone.
+//! Any other is told to drop what it has, unless it has taken this very token.
 
 use serde::{Deserialize, Serialize};
 
-use super::Net;
+use super::{Link, Net};
 use crate::ids::decode;
 use crate::limits::PUSH_TOKEN_ANSWERS_MAX;
 use crate::node::Env;
@@ -22,6 +25,7 @@ const ANSWER_MS: u64 = 3_000;
 #[derive(Default)]
 pub(in crate::node) struct Registering {
     book: Option<[u8; 4]>,
+    is_own: bool,
     /// The serial number that was last sent on it.
     sent: Option<Serial>,
     /// Until when the answer is awaited.
@@ -59,10 +63,8 @@ impl Net {
         }
         let registration =
             Registration { serial: Serial(env.rng.u64() as u32), token: token.cloned() };
-        env.rows.put(
-            &row(),
-            &Kept { phone: PeerKey(env.vault.phone().public()), registration, answers: Vec::new() },
-        )?;
+        let phone = PeerKey(env.vault.phone().public());
+        keep(env, phone, registration)?;
         // So that a folder from before this counts as old.
         env.vault.own_mut();
         self.register_everywhere(env)
@@ -77,7 +79,7 @@ impl Net {
     pub(in crate::node) fn withdraw_push_token(env: &mut Env) -> Result<()> {
         let Some(Kept { phone, .. }) = stored(env)? else { return Ok(()) };
         let registration = Registration { serial: Serial(env.rng.u64() as u32), token: None };
-        env.rows.put(&row(), &Kept { phone, registration, answers: Vec::new() })?;
+        keep(env, phone, registration)?;
         env.rows.commit()
     }
 
@@ -88,15 +90,27 @@ impl Net {
         }))
     }
 
-    /// Only the relays of the app's own list get the token, since whoever has it may be able to wake the phone.
+    /// The wake waits for the book, unless that relay has had the last word.
+    pub(in crate::node) fn on_book_follows(&mut self, env: &mut Env, link: LinkId) -> Result<()> {
+        let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
+        let is_due = due(env, (peer, self.is_own_relay(env, peer)), None)?.is_some();
+        if let Some(state) = self.links.get_mut(&link).filter(|it| it.registering.book.is_none()) {
+            state.registering.awaited_ms = is_due.then_some(env.now.monotonic_ms + ANSWER_MS);
+        }
+        Ok(())
+    }
+
     pub(in crate::node) fn on_takes_tokens(
         &mut self,
         env: &mut Env,
         link: LinkId,
         book: [u8; 4],
     ) -> Result<()> {
-        if self.links.get(&link).is_some_and(|it| self.is_own_relay(env, it.session.peer)) {
-            self.links.entry(link).and_modify(|it| it.registering.book = Some(book));
+        let is_own =
+            self.links.get(&link).is_some_and(|it| self.is_own_relay(env, it.session.peer));
+        if let Some(Link { registering, .. }) = self.links.get_mut(&link) {
+            registering.awaited_ms.take_if(|_| registering.sent.is_none());
+            (registering.book, registering.is_own) = (Some(book), is_own);
         }
         self.register(env, link)
     }
@@ -115,10 +129,14 @@ impl Net {
         {
             state.registering.awaited_ms.take_if(|_| sent == serial);
             let relay = PushRelay { key: state.session.peer, refusal };
-            kept.answers.retain(|it| it.relay.key != relay.key);
-            kept.answers.insert(0, Answer { relay, book, at_s: env.now.wall_s });
-            kept.answers.truncate(PUSH_TOKEN_ANSWERS_MAX);
-            env.rows.put(&row(), &kept)?;
+            let answer = Answer { relay, book, at_s: env.now.wall_s };
+            if state.registering.is_own {
+                kept.answers = answer.ahead_of(kept.answers);
+                env.rows.put(&row(), &kept)?;
+            } else {
+                let answers = answer.ahead_of(others_answers(env)?);
+                env.rows.put(&others_row(), &answers)?;
+            }
             self.register_everywhere(env)?;
         }
         Ok(())
@@ -132,21 +150,49 @@ impl Net {
     fn register(&mut self, env: &mut Env, link: LinkId) -> Result<()> {
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let Some(book) = state.registering.book else { return Ok(()) };
-        let Some(Kept { mut registration, answers, .. }) = kept(env)? else { return Ok(()) };
-        let is_shared = others_hold_token(env, state.session.peer, &answers);
-        registration.serial = registration.serial.marked(is_shared);
-        let stands = |it: &Answer| {
-            (it.relay.key, it.book) == (state.session.peer, book)
-                && it.at_s.abs_diff(env.now.wall_s) < REFRESH_S
-                && is_final(it.relay.refusal, &registration)
-        };
-        if !answers.iter().any(stands) && state.registering.sent != Some(registration.serial) {
+        if let Some(registration) =
+            due(env, (state.session.peer, state.registering.is_own), Some(book))?
+            && state.registering.sent != Some(registration.serial)
+        {
             state.registering.sent = Some(registration.serial);
             state.registering.awaited_ms = Some(env.now.monotonic_ms + ANSWER_MS);
             state.session.send_general(&Message::Register(Box::new(registration)));
         }
         Ok(())
     }
+}
+
+impl Answer {
+    fn ahead_of(self, mut answers: Vec<Self>) -> Vec<Self> {
+        answers.retain(|it| it.relay.key != self.relay.key);
+        answers.insert(0, self);
+        answers.truncate(PUSH_TOKEN_ANSWERS_MAX);
+        answers
+    }
+}
+
+/// What `relay` has to be told, if anything. Its `book` may have yet to come.
+fn due(
+    env: &mut Env,
+    (relay, is_own): (PeerKey, bool),
+    book: Option<[u8; 4]>,
+) -> Result<Option<Registration>> {
+    let Some(Kept { mut registration, mut answers, .. }) = kept(env)? else { return Ok(None) };
+    if is_own {
+        registration.serial = registration.serial.marked(others_hold_token(env, relay, &answers));
+    } else if registration.token.take().is_some() && answers.iter().any(|it| it.relay.key == relay)
+    {
+        return Ok(None);
+    } else {
+        answers = others_answers(env)?;
+    }
+    let stands = |it: &Answer| {
+        it.relay.key == relay
+            && book.is_none_or(|book| book == it.book)
+            && it.at_s.abs_diff(env.now.wall_s) < REFRESH_S
+            && is_final(it.relay.refusal, &registration)
+    };
+    Ok((!answers.iter().any(stands)).then_some(registration))
 }
 
 /// Whether asking again would change nothing. An operator can mend any other refusal, and keep the book.
@@ -167,6 +213,12 @@ fn others_hold_token(env: &Env, relay: PeerKey, answers: &[Answer]) -> bool {
     })
 }
 
+/// Stores a registration that no relay has answered.
+fn keep(env: &mut Env, phone: PeerKey, registration: Registration) -> Result<()> {
+    env.rows.delete(&others_row())?;
+    env.rows.put(&row(), &Kept { phone, registration, answers: Vec::new() })
+}
+
 fn kept(env: &mut Env) -> Result<Option<Kept>> {
     Ok(stored(env)?.filter(|kept| kept.phone == PeerKey(env.vault.phone().public())))
 }
@@ -175,8 +227,17 @@ fn stored(env: &mut Env) -> Result<Option<Kept>> {
     Ok(env.rows.first_bytes(&row(), &row().next())?.and_then(|(_, bytes)| decode(&bytes)))
 }
 
+/// Those of the relays that are not the app's own, and have been told to drop the token.
+fn others_answers(env: &mut Env) -> Result<Vec<Answer>> {
+    Ok(env.rows.get(&others_row())?.unwrap_or_default())
+}
+
 fn row() -> RowKey {
     RowKey::new(0, Table::PushToken)
+}
+
+fn others_row() -> RowKey {
+    row().number(1)
 }
 
 #[cfg(test)]
