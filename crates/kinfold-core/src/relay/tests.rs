@@ -279,6 +279,20 @@ fn no_sync_counts_after_a_panic_and_only_its_journal_is_refused_afterwards() {
     assert_eq!([is_busy(&mut band), is_busy(&mut other)], [true, false]);
 }
 
+/// The relay must open its disk again, which ends every link.
+#[test]
+#[should_panic = "all mailboxes have ended"]
+fn known_issue_a_journals_first_panic_leaves_the_other_journals_links_alone() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let (mut band, (mut other, founding)) = (found(&mailboxes, 1), Band::found(1, 1));
+    make(&mailboxes, founding).unwrap();
+    probe.fault.store(PUT_PANICS, SeqCst);
+    let save = std::panic::AssertUnwindSafe(|| drop(visit(&mailboxes, &mut band.save(|_| 5))));
+    assert!(std::panic::catch_unwind(save).is_err());
+    probe.fault.store(0, SeqCst);
+    assert!(make(&mailboxes, other.save(|_| 5)).is_ok(), "all mailboxes have ended");
+}
+
 #[test]
 fn a_relay_takes_no_dial_while_its_disk_hangs() {
     let (mailboxes, probe) = open(&MemoryDisk::default());

@@ -143,6 +143,22 @@ fn a_relay_does_not_start_after_its_import() {
     assert!(why.contains("To go back") && why.contains("mailboxes/origin.new"), "{why}");
 }
 
+/// The import can bar only the folder that it is given.
+#[test]
+#[should_panic = "the original opens"]
+fn known_issue_a_relay_does_not_start_after_the_final_import_of_its_copy() {
+    let it = Migration::start("relays-0.7.0", 1);
+    succeed(Command::new("cp").args(["-a", &it.path("relay-0"), &it.path("copy")]));
+    [last("copy"), "relay-1".into()].iter().for_each(|line| drop(it.import(line).unwrap()));
+    let opens = |relay| {
+        let (data, limits) =
+            (it.path(&format!("{relay}/data")), kinfold_core::limits::Limits::relay());
+        kinfold::store::open_mailboxes(data.as_ref(), limits, 0, 1).is_ok()
+    };
+    assert!(!opens("relay-1"));
+    assert!(!opens("relay-0"), "the original opens");
+}
+
 #[test]
 fn a_folder_whose_bar_is_deleted_counts_as_a_copy() {
     let it = Migration::start("relays-0.7.0", 1);

@@ -94,6 +94,30 @@ fn a_relay_that_only_a_token_names_gets_no_tail_into_the_reserve() {
     recover_after_tails(Giver::ForeignRelay);
 }
 
+/// So refusing all tails would let him block a recovery with no bad relay.
+#[test]
+fn a_named_fact_passes_an_honest_mailbox_that_has_it_only_with_a_tail() {
+    for is_joined in [false, true] {
+        let mut holders = Holders::new(3);
+        let (people, mut mailbox) = (&holders.people, holders.people.replica());
+        let (named, head) = people.run(0, None, &[], &[1]);
+        // Any device can make the mailbox join a tail, by saving again.
+        let given = match is_joined {
+            true => vec![named.clone(), people.run(0, Some(head), &[], &[9]).0],
+            false => vec![people.run(0, None, &[], &[1, 9]).0],
+        };
+        given.iter().for_each(|run| assert_eq!(mailbox.take(run, FROM_DEVICE), Verdict::Stored));
+        assert_eq!(holders.replicas[0].take(&named, FROM_DEVICE), Verdict::Stored);
+        holders.rotate_apart();
+        mailbox.pull(&mut holders.replicas[0]);
+
+        let full = &mut holders.replicas[1];
+        full.trace(&mut mailbox);
+        full.pull_on(Admission { room_bytes: 0, share_bytes: 0, ..FROM_RELAY }, &mut mailbox);
+        assert!(full.journal.find(&mut full.rows, &head).unwrap().is_some(), "{is_joined}");
+    }
+}
+
 /// The thief also signs each fact of a named fork with a further one after it, which a relay gives along.
 fn recover_after_tails(from: Giver) {
     let mut holders = Holders::new(3);

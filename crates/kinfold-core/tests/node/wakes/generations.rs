@@ -147,7 +147,8 @@ fn assert_notices(phone: usize, step: impl Fn(&mut World)) {
             world.put(OWNER, "note", &[byte]);
             assert_eq!(sync(&mut world, OWNER), []);
         }
-        assert_eq!(sync(&mut world, phone), LOST[..usize::from(is_put_back)]);
+        let expected = &LOST[..usize::from(is_put_back)];
+        assert_eq!(sync(&mut world, phone), expected, "put back: {is_put_back}");
         world.wake(&[SECOND, 2, 3, 4]);
         world.only(&[]);
         assert_eq!(sync(&mut world, SECOND), [], "one refill is enough");
@@ -189,6 +190,19 @@ fn so_does_a_device_that_was_closed_after_its_upload() {
         assert_eq!(sync(world, SECOND), []);
         world.only(&[]);
         world.peers[SECOND].node.take().unwrap().close().unwrap();
+        world.restart(SECOND);
+    });
+}
+
+/// What a mailbox has confirmed waits in memory for the phone's next write.
+#[test]
+#[should_panic = "put back: true"]
+fn known_issue_a_device_that_was_killed_after_its_upload_notices_a_mailbox_that_has_lost_that() {
+    assert_notices(SECOND, |world| {
+        world.put(SECOND, "other", b"pending");
+        assert_eq!(sync(world, SECOND), []);
+        world.kill(SECOND);
+        world.only(&[]);
         world.restart(SECOND);
     });
 }

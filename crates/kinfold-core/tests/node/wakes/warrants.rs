@@ -89,6 +89,15 @@ fn a_copy_never_deletes_the_object_of_an_original_that_runs_once_in_six_days() {
     }
 }
 
+/// To the copy, that original looks like one that is gone (journal/warrants.md).
+#[test]
+#[should_panic = "the copy has deleted it"]
+fn known_issue_a_copy_spares_the_object_of_an_original_that_is_stopped_for_over_a_week() {
+    let (_original, mut trial) = original_and_trial();
+    trial.run_days(8);
+    assert!(!trial.has_deleted(), "the copy has deleted it");
+}
+
 #[test]
 fn an_object_that_no_store_needs_goes_after_a_week_with_all_trace_of_it() {
     let (_, mut trial) = original_and_trial();

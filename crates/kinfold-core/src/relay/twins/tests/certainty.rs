@@ -52,6 +52,33 @@ fn is_missed(message: &Message) -> bool {
     matches!(message, Message::Missed)
 }
 
+/// No twin meets both at once, and the first is still sure when it returns.
+#[test]
+#[should_panic = "C has answered without it"]
+fn known_issue_a_save_is_missed_though_two_machines_with_one_key_each_reach_one_twin() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.isolate(A);
+    let mut other = trio.relays[0].take();
+    trio.disks[0] = MemoryDisk::default();
+    trio.start(A);
+    trio.run(OUT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+    let mut swap = |trio: &mut Trio, twin| {
+        [A, C].into_iter().for_each(|site| trio.isolate(site));
+        trio.phones.iter_mut().for_each(|line| line.is_closed = true);
+        std::mem::swap(&mut trio.relays[0], &mut other);
+        trio.link(A, twin);
+        trio.run(MOMENT_MS);
+    };
+    swap(&mut trio, B);
+    assert!(trio.upload(B, &people, [goods]));
+    swap(&mut trio, C);
+    let phone = trio.fetch(C, &people);
+    let is_right = trio.was_shown(phone, &people, head) || trio.is_doubted(phone);
+    assert!(is_right || !trio.is_answered(phone), "C has answered without it");
+}
+
 #[test]
 fn an_old_disk_and_a_twin_that_was_away_give_no_current_answer() {
     let people = People::new(1);
