@@ -39,6 +39,25 @@ A probe and its answer are three packets, of about 200 bytes in all.
 
 These counts are worked out, and not measured. A phone whose path is slow doubles all its waits with each needless dial.
 
+## Slow paths
+
+A proxy slowed the path to all three relays, and the owner saved once every 20 s for a minute. No relay failed, so each call is needless. The first four rows are one run each, and the others three.
+
+| Path | Calls before | After | KB before | After |
+| --- | --- | --- | --- | --- |
+| Five guardians, round trips of 60 ms | 0 | 0 | 19.5 | 27.3 |
+| Of 400 ms | 0 | 0 | 19.5 | 25.0 |
+| Of 1.2 s | 20 | 10 | 29.3 | 22.0 |
+| Sharing 8 KB/s, with saves of 20 KB | 2 | 2 | 321 | 324 |
+| The owner at 4 KB/s, with saves of 50 KB | 0 | 0 | 154 | 154 |
+| At 6 KB/s, with 100 KB | 0 | 0 | 306 | 306 |
+| At 1.5 KB/s, with 20 KB | 4 or 5 | 3 to 5 | 75 to 78 | 70 to 79 |
+
+**The first try made the uploads at 4 and 6 KB/s worse:** a redial in every run, and 41 to 55 KB sent again. A relay confirms a slow frame every 3 s, and the probe after 1 s waited behind the upload.
+So once frames have been unconfirmed for 3 s, each frame from the relay now puts a doubt off for as long. The first four rows are of that first try.
+
+The last row is not cured. Probably the relay can only ping while a record of TLS takes 11 s to arrive, and a ping does not tell the phone that its upload goes on.
+
 ## Not flooding the others
 
 | Was | Is |

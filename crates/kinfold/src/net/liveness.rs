@@ -43,6 +43,8 @@ pub struct Liveness {
     enquiry: Enquiry,
     /// When even the slowest path will have carried all that was sent. Until then a silence proves nothing.
     carried: Instant,
+    /// Since when frames have left that the peer may have yet to confirm.
+    unconfirmed: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,7 @@ impl Liveness {
             is_awaited: false,
             enquiry: Enquiry::None,
             carried: now,
+            unconfirmed: None,
         }
     }
 
@@ -115,9 +118,14 @@ impl Liveness {
         self.carried = (self.carried.max(now) + takes).min(now + UNREAD);
     }
 
-    /// The peer has confirmed all that was sent.
-    pub fn note_carried(&mut self, now: Instant) {
-        self.carried = now;
+    /// A frame of the peer's has been handled, and it may have confirmed all that was sent. If it has long failed to,
+    /// the path is slower still. A probe would wait behind the rest, and the peer speaks only every [`PING`].
+    pub fn note_handled(&mut self, is_confirmed: bool, now: Instant) {
+        if is_confirmed {
+            (self.carried, self.unconfirmed) = (now, None);
+        } else if self.unconfirmed.is_some_and(|since| since + PING <= now) {
+            self.carried = self.carried.max(now + PING);
+        }
     }
 
     pub fn set_awaited(&mut self, is_awaited: bool) {
@@ -127,6 +135,7 @@ impl Liveness {
     /// A frame is about to leave.
     pub fn note_news(&mut self, now: Instant) {
         self.news = now;
+        self.unconfirmed.get_or_insert(now);
     }
 
     /// Has this side probe, whichever it is.
@@ -296,8 +305,29 @@ mod tests {
         let now = Instant::now();
         let phone = &mut with_other_ways(DOUBT, now);
         phone.count(1 << 20, now);
-        phone.note_carried(now);
+        phone.note_handled(true, now);
         assert_eq!(unanswered(phone, 300, now)[..2], [(500, Duty::Probe), (1000, Duty::Doubt)]);
+    }
+
+    #[test]
+    fn an_upload_that_crawls_is_not_doubted_between_its_confirmations() {
+        let mut now = Instant::now();
+        let phone = &mut with_other_ways(DOUBT, now);
+        phone.note_news(now);
+        phone.send(false, now);
+        phone.count(32 << 10, now);
+        for _ in 0..10 {
+            now += PING;
+            while let (at, duty) = phone.next()
+                && at <= now
+            {
+                assert_ne!(duty, Duty::Doubt);
+                phone.fulfil(duty, at);
+            }
+            phone.start_reading(false, now);
+            phone.finish_reading(now);
+            phone.note_handled(false, now);
+        }
     }
 
     /// The duties of a phone with other ways that sends these bytes and hears nothing, each with its time.

@@ -125,7 +125,7 @@ impl Network {
                 node.handle_frame(link, &frame)?;
                 let (is_confirmed, is_awaited) = (node.is_confirmed(link), node.is_awaited(link));
                 self.links[&link].note(|liveness, now| {
-                    is_confirmed.then(|| liveness.note_carried(now));
+                    liveness.note_handled(is_confirmed, now);
                     liveness.set_awaited(is_awaited);
                 });
             }
