@@ -345,6 +345,8 @@ pub(crate) const DOOR_QUESTIONS_MIN: usize = 64;
 pub(crate) const DOOR_QUESTIONS_MAX: usize = 1 << 17;
 /// While no round is late, the least of those bounds grows to this.
 pub(crate) const DOOR_QUESTIONS_IDLE: usize = 2 * LINK_CHANNELS_MAX;
+/// A late relay sends phones elsewhere at this pace. Each journal that they had there costs a twin a round.
+pub(crate) const SHED_JOURNALS_PER_S_MAX: usize = 2048;
 /// The uploads to the bucket that one mailbox has notes of. Further ones go through the store.
 pub(crate) const MAILBOX_UPLOADS_MAX: usize = 16;
 /// The mailboxes that wait for work on the bucket. Further ones are left to the sweep.

@@ -18,6 +18,7 @@ mod held;
 mod idle;
 pub mod import;
 mod inbox;
+mod lateness;
 mod line;
 mod mailbox;
 mod members;
@@ -120,6 +121,7 @@ pub struct Mailboxes {
     waking: OnceLock<Arc<Waking>>,
     timekeeper: OnceLock<quorum_waits::Timekeeper>,
     is_leaving: AtomicBool,
+    lateness: lateness::Lateness,
     /// With the journals that were in it when these mailboxes were opened, and until when.
     quarantine: OnceLock<(Arc<Quarantine>, BTreeMap<JournalId, u64>)>,
 }
@@ -193,6 +195,7 @@ impl Mailboxes {
             waking: OnceLock::new(),
             timekeeper: OnceLock::new(),
             is_leaving: false.into(),
+            lateness: Default::default(),
             quarantine: OnceLock::new(),
         }
     }
@@ -287,11 +290,6 @@ impl Mailboxes {
     /// Whether no other relay serves these mailboxes.
     fn is_alone(&self) -> bool {
         self.twins.is_none()
-    }
-
-    /// Whether it has lost touch with the other sites, so that its phones should try another address.
-    fn is_cut_off(&self, now: Time) -> bool {
-        self.twins.as_ref().is_some_and(|twins| twins.is_cut_off(now))
     }
 
     fn is_leaving(&self) -> bool {

@@ -12,6 +12,7 @@ use std::task::Waker;
 
 use super::cache::Shared;
 use super::held::Held;
+use super::lateness::{LASTING_MS, LONG_MS};
 use super::line::Ticket;
 use super::push::Presence;
 use super::stake::Tick;
@@ -62,6 +63,8 @@ pub struct Visit {
     put_off_bytes: usize,
     /// The journals whose last question met with a backlog, in either direction, that is still there.
     backlogs: BTreeSet<JournalId>,
+    /// Whether anything was refused for the load since its frames were last taken.
+    was_refused: bool,
     has_saved: bool,
     has_fetched_backlog: bool,
     used_ms: u64,
@@ -128,6 +131,7 @@ impl Visit {
             put_off: BTreeMap::new(),
             put_off_bytes: 0,
             backlogs: BTreeSet::new(),
+            was_refused: false,
             has_saved: false,
             has_fetched_backlog: false,
             used_ms: now_ms,
@@ -243,8 +247,9 @@ impl Visit {
             self.shed();
         }
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
-        let goes_elsewhere =
-            self.relay.is_cut_off(now) || (self.relay.is_leaving() && !self.may_take_again());
+        let goes_elsewhere = self.relay.is_cut_off(now)
+            || (self.relay.is_leaving() && !self.may_take_again())
+            || self.is_shed(now);
         if (is_evicted || goes_elsewhere) && !self.is_over {
             let busy = Message::Busy { retry_ms: BUSY_MS };
             self.turn_away(if goes_elsewhere { Message::Elsewhere } else { busy });
@@ -278,6 +283,7 @@ impl Visit {
             .into_iter()
             .flatten()
             .chain(self.questions.due_ms())
+            .chain(self.long_wait_ms())
             .chain(self.uploading.due_ms(self.answered_ms))
             .min()
     }
@@ -295,6 +301,31 @@ impl Visit {
         self.held.shed();
         self.put_off.shed();
         self.backlogs.shed();
+    }
+
+    /// Since when it has waited for a round.
+    fn waiting_ms(&self) -> Option<u64> {
+        let held_ms = self.held.since_ms().filter(|_| !self.relay.is_alone());
+        held_ms.into_iter().chain(self.questions.since_ms()).min()
+    }
+
+    /// When that wait becomes long, and when it makes the relay late.
+    fn long_wait_ms(&self) -> Option<u64> {
+        let since_ms = self.waiting_ms()?;
+        [since_ms + LONG_MS, since_ms + LASTING_MS].into_iter().find(|it| *it > self.answered_ms)
+    }
+
+    /// Whether the phone is kept waiting here, and may go to a twin. One that only listens costs little, and stays.
+    fn is_shed(&mut self, now: Time) -> bool {
+        let is_kept_waiting = std::mem::take(&mut self.was_refused)
+            || self.waiting_ms().is_some_and(|since_ms| since_ms + LONG_MS <= now.monotonic_ms);
+        let journals = self.channels.len().max(self.held.refused_count());
+        is_kept_waiting && !self.is_over && self.relay.sheds(self.session.peer, journals, now)
+    }
+
+    fn note_refusal(&mut self, now: Time) {
+        self.was_refused = true;
+        self.relay.note_strain(now.monotonic_ms, now);
     }
 
     /// Whether any frame waits for a commit.

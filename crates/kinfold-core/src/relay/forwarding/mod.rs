@@ -43,6 +43,7 @@ pub use self::front::Front;
 pub use self::pipe::{Berth, Pipe};
 pub use self::search::Search;
 pub use self::trunk::{Trunk, TrunkEnd};
+use super::lateness::Share;
 use super::{Cell, Mailboxes, Visits, lock};
 use crate::layout::{Layout, Post};
 use crate::{DialRank, JournalId, PeerKey, Time};
@@ -117,7 +118,18 @@ enum Readiness {
     /// Its rounds need both twins, and it may have to pull each mailbox first.
     Unsure,
     /// It is one of a sure pair. One sure relay alone would answer no better than the rest, and get all their phones.
-    Sure,
+    /// Its share is less than all while it is late, and for a time after that.
+    Sure(Share),
+}
+
+impl Readiness {
+    fn for_phone(self, phone: PeerKey) -> Self {
+        match self {
+            Self::Sure(share) if share.has(phone) => Self::Sure(Share::ALL),
+            Self::Sure(_) => Self::Sure(Share::NONE),
+            other => other,
+        }
+    }
 }
 
 /// Why a cell has been given no leg.
@@ -140,7 +152,11 @@ impl Forwarder {
     ) -> Arc<Self> {
         let (fronts, trunks, unserved, counts, admitted) = Default::default();
         let (relay, layout) = (relay.clone(), RwLock::new(layout));
-        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted })
+        let new =
+            Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted };
+        let new = Arc::new(new);
+        new.relay.lateness.forwarder.get_or_init(|| Arc::downgrade(&new));
+        new
     }
 
     /// The one under which it works.
@@ -165,7 +181,23 @@ impl Forwarder {
     pub fn send_phones_away(&self) {
         self.relay.send_phones_away();
         lock(&self.fronts).inboxes.values().for_each(|inbox| inbox.wake());
+        self.wake_trunks();
+    }
+
+    /// Has each tell at once of a change in this relay's readiness.
+    pub(super) fn wake_trunks(&self) {
         lock(&self.trunks).values().for_each(|trunk| trunk.wake());
+    }
+
+    /// The larger of the shares of this relay's twins, unless neither is known to serve.
+    pub(super) fn twins_share(&self, now: Time) -> Option<Share> {
+        let layout = self.layout();
+        let twins = self.holders(&layout, self.own.cell?, 0).filter(|it| it.key != self.own.key);
+        match twins.map(|twin| self.readiness_of(twin, now)).max()? {
+            Readiness::None => None,
+            Readiness::Unsure => Some(Share::NONE),
+            Readiness::Sure(share) => Some(share),
+        }
     }
 
     /// The cells with partitions of which no relay serves this one's phones.
@@ -191,7 +223,7 @@ impl Forwarder {
 
     fn readiness(&self, now: Time) -> Readiness {
         match self.serves(now) {
-            true if self.relay.is_in_sure_pair() => Readiness::Sure,
+            true if self.relay.is_in_sure_pair() => Readiness::Sure(self.relay.share(now)),
             true => Readiness::Unsure,
             false => Readiness::None,
         }
@@ -207,7 +239,7 @@ impl Forwarder {
     fn route_of(&self, phone: PeerKey, cell: Cell, now: Time) -> Option<Post> {
         let layout = self.layout();
         let holders = self.holders(&layout, cell, usize::from(phone.0[31] % 2));
-        let ready = holders.map(|it| (self.readiness_of(it, now), it));
+        let ready = holders.map(|it| (self.readiness_of(it, now).for_phone(phone), it));
         let (readiness, holder) = ready.min_by_key(|(readiness, _)| Reverse(*readiness))?;
         (readiness > Readiness::None).then(|| holder.clone())
     }

@@ -204,7 +204,8 @@ fn a_relay_that_is_catching_up_gets_no_leg_while_a_twin_is_sure_and_two_share_it
     let routes_after = |relay: usize, readiness: Readiness| {
         rig.trunks[&relay][0].receive(match readiness {
             Readiness::None => &[4, 0],
-            Readiness::Sure => &[4, 1],
+            Readiness::Sure(Share::ALL) => &[4, 1],
+            Readiness::Sure(_) => &[7, 0],
             Readiness::Unsure => &[6],
         });
         let route = |phone| rig.forwarders[FRONT].route_of(PeerKey([phone; 32]), 1, rig.now);
@@ -213,8 +214,10 @@ fn a_relay_that_is_catching_up_gets_no_leg_while_a_twin_is_sure_and_two_share_it
     assert_eq!(routes_after(3, Readiness::Unsure), [4, 5]);
     assert_eq!(routes_after(5, Readiness::Unsure), [4, 4]);
     assert_eq!(routes_after(4, Readiness::Unsure), [3, 3]);
-    assert_eq!(routes_after(5, Readiness::Sure), [5, 5]);
-    assert_eq!(routes_after(3, Readiness::Sure), [3, 3]);
+    assert_eq!(routes_after(5, Readiness::Sure(Share::ALL)), [5, 5]);
+    assert_eq!(routes_after(3, Readiness::Sure(Share::ALL)), [3, 3]);
+    assert_eq!(routes_after(3, Readiness::Sure(Share::NONE)), [5, 5]);
+    assert_eq!(routes_after(5, Readiness::Sure(Share::NONE)), [3, 3]);
 }
 
 #[test]

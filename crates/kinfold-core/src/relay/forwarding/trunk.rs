@@ -15,6 +15,7 @@ use crate::ids::encode_into;
 use crate::layout::{Layout, Post};
 use crate::limits::FRAME_BYTES_FULL;
 use crate::relay::Revision;
+use crate::relay::lateness::Share;
 use crate::relay::{CELL_WAIT_MS, lock};
 use crate::{PeerKey, Time};
 
@@ -113,6 +114,8 @@ enum TrunkMessage<'a> {
     Ping,
     /// The same as `Serves(true)` from a relay that is [unsure](Readiness::Unsure).
     ServesUnsure,
+    /// The same from a sure one whose share is not all.
+    ServesSome(Share),
 }
 
 impl Trunk {
@@ -157,7 +160,7 @@ impl Trunk {
     /// The next frame to send. Call it also at [`next_timer`](Self::next_timer), and after anything that may have
     /// changed whether this relay reaches its twins, or which of them are sure.
     pub fn take_frame(&self, now: Time) -> Option<Vec<u8>> {
-        let (serves, now_ms) = (self.forwarder.readiness(now), now.monotonic_ms);
+        let (serves, now_ms) = (self.own_readiness(now), now.monotonic_ms);
         self.review_silence(now_ms);
         let (mut state, mut out) = (lock(&self.shared.state), Vec::new());
         if state.end.is_some() {
@@ -170,9 +173,8 @@ impl Trunk {
             | (state.told_serves.replace(serves) != Some(serves))
         {
             let message = match serves {
-                Readiness::Unsure if self.revision >= Revision::SECOND => {
-                    TrunkMessage::ServesUnsure
-                }
+                Readiness::Unsure => TrunkMessage::ServesUnsure,
+                Readiness::Sure(share) if share < Share::ALL => TrunkMessage::ServesSome(share),
                 _ => TrunkMessage::Serves(serves > Readiness::None),
             };
             encode_into(&mut out, &message);
@@ -218,6 +220,16 @@ impl Trunk {
     /// Why the connection must be closed, if it must.
     pub fn end(&self) -> Option<TrunkEnd> {
         lock(&self.shared.state).end
+    }
+
+    /// As far as the far side understands it.
+    fn own_readiness(&self, now: Time) -> Readiness {
+        match self.forwarder.readiness(now) {
+            readiness if self.revision >= Revision::SECOND => readiness,
+            Readiness::None => Readiness::None,
+            _ if self.forwarder.relay.is_making_way(now) => Readiness::None,
+            _ => Readiness::Sure(Share::ALL),
+        }
     }
 
     fn review_silence(&self, now_ms: u64) {
@@ -275,7 +287,10 @@ impl Trunk {
             }
             TrunkMessage::Close(number) => drop(state.legs.remove(&number)),
             TrunkMessage::Serves(false) => state.far_serves = Readiness::None,
-            TrunkMessage::Serves(true) => state.far_serves = Readiness::Sure,
+            TrunkMessage::Serves(true) => state.far_serves = Readiness::Sure(Share::ALL),
+            TrunkMessage::ServesSome(share) => {
+                state.far_serves = Readiness::Sure(share.min(Share::ALL))
+            }
             TrunkMessage::ServesUnsure => state.far_serves = Readiness::Unsure,
             TrunkMessage::Ping => {
                 state.owes_reply = true;

@@ -225,6 +225,11 @@ impl Twins {
         self.cut_off_ms.load(Relaxed) <= now.monotonic_ms
     }
 
+    /// Whether that is for another reason than their silence.
+    pub fn stands_aside(&self) -> bool {
+        self.cut_off_ms.load(Relaxed) == 0
+    }
+
     /// Whether no two disks in reach, its own among them, have room for more from phones.
     pub fn is_short(&self) -> bool {
         self.depot.is_short() || self.are_others_short.load(Relaxed)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::{Arrived, Visit};
 use crate::relay::CELL_WAIT_MS;
+use crate::relay::lateness::LONG_MS;
 use crate::relay::line::door::{Entry, Errand, Threshold};
 use crate::relay::stake::{Outcome, Stake, Tick};
 use crate::relay::twins::Passed;
@@ -53,6 +54,12 @@ impl Questions {
         self.waiting.values().filter_map(|line| Some(line.front()?.batch.offset))
     }
 
+    /// When the oldest came that the door has let in.
+    pub fn since_ms(&self) -> Option<u64> {
+        let firsts = self.waiting.values().filter_map(VecDeque::front);
+        firsts.filter(|it| it.entry.is_some()).map(|it| it.came_ms).min()
+    }
+
     /// When the oldest is refused.
     pub fn due_ms(&self) -> Option<u64> {
         self.waiting.values().filter_map(|line| Some(line.front()?.came_ms + CELL_WAIT_MS)).min()
@@ -75,6 +82,7 @@ impl Visit {
                 self.batches.push_back(Arrived { messages, is_hurried: true, ..batch });
             }
             if is_refused {
+                self.note_refusal(now);
                 return self.refuse(id, BUSY_MS);
             }
         }
@@ -99,6 +107,8 @@ impl Visit {
 
     /// Lets those pass whose rounds have ended, and says `busy` for those that have waited too long.
     pub(super) fn settle_questions(&mut self, now: Time) {
+        let long_ms = self.questions.since_ms().filter(|it| it + LONG_MS <= now.monotonic_ms);
+        long_ms.inspect(|since_ms| self.relay.note_strain(*since_ms, now));
         let is_ready = |it: &mut Waiting| {
             it.stake.as_ref().is_none_or(|stake| stake.outcome() == Some(Outcome::Kept))
         };
@@ -128,6 +138,7 @@ impl Visit {
             }
             is_late == Some(false)
         });
+        self.was_refused |= long_ms.is_some() && !late.is_empty();
         late.into_iter().for_each(|id| self.refuse(id, UNREACHED_MS));
     }
 

@@ -181,7 +181,10 @@ impl Visit {
             Verdict::Go => return true,
             Verdict::Wait if may_wait => return false,
             Verdict::Wait => (BUSY_MS, false),
-            Verdict::Refused { retry_ms, is_crowd } => (retry_ms, is_crowd),
+            Verdict::Refused { retry_ms, is_crowd } => {
+                self.note_refusal(now);
+                (retry_ms, is_crowd)
+            }
         };
         let mut refused = BTreeSet::from_iter(self.session.drop_backlog());
         refused.extend(std::mem::take(&mut self.put_off).into_keys());

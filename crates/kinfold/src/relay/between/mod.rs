@@ -154,6 +154,9 @@ impl Between {
             _ if opening.mailboxes.cell_figures(now).is_some_and(is_alone) => {
                 Err(Error::Io("it reaches no twin that replies".into()))
             }
+            _ if opening.mailboxes.is_making_way(now) => {
+                Err(Error::Io("its rounds are late, while a twin's are in time".into()))
+            }
             _ if unserved == Some(self.layout().busy_cells().len()) => {
                 Err(Error::Io("it reaches no relay that serves, in any cell".into()))
             }

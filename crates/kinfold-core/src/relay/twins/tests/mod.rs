@@ -9,6 +9,7 @@ mod drops;
 mod floods;
 mod imports;
 mod lapses;
+mod lateness;
 mod loans;
 mod mending;
 mod moves;

@@ -1,0 +1,128 @@
+//! Who serves: a relay whose rounds stay late makes way for a twin whose rounds are in time.
+//!
+//! Each relay tells all others, on their trunks, for which [`Share`] of the phones it takes new legs. One that is late
+//! takes none, and sends elsewhere the phones that it keeps waiting, if a twin takes them. So while all three are late,
+//! nobody moves. No answer rests on any of this. journal/who-serves.md has the reasons.
+
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+use serde::{Deserialize, Serialize};
+
+use super::{CELL_WAIT_MS, Forwarder, Mailboxes, lock};
+use crate::limits::SHED_JOURNALS_PER_S_MAX;
+use crate::{PeerKey, Time};
+
+/// A wait for a round, or a sync, is long from then on. That is also about when the door begins to refuse.
+pub(super) const LONG_MS: u64 = CELL_WAIT_MS / 4;
+/// A relay is late once long waits and refusals have gone on for this long, with no pause as long.
+pub(super) const LASTING_MS: u64 = CELL_WAIT_MS / 2;
+/// After that its share grows by one part in this time.
+const PART_MS: u64 = CELL_WAIT_MS;
+const PARTS: u8 = 16;
+const BEATS_PER_S: u64 = 8;
+
+/// So many parts of all phones. A phone is in the same part at each relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Share(u8);
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    record: Mutex<Record>,
+    /// It hears the twins' shares, and tells this relay's.
+    pub forwarder: OnceLock<Weak<Forwarder>>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// When the last run of long waits and refusals began, and how far it has gone.
+    run: Option<(u64, u64)>,
+    /// When it was last late.
+    late_ms: Option<u64>,
+    /// The last beat in which phones were sent elsewhere, and how many journals they had here.
+    shed: (u64, usize),
+}
+
+impl Share {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(PARTS);
+
+    pub fn has(self, phone: PeerKey) -> bool {
+        phone.0[30] % PARTS < self.0
+    }
+}
+
+impl Record {
+    fn note(&mut self, (began_ms, now_ms): (u64, u64)) {
+        let goes_on = |(_, last_ms): &(u64, u64)| began_ms < last_ms + LASTING_MS;
+        let (first_ms, last_ms) = self.run.filter(goes_on).unwrap_or((began_ms, now_ms));
+        let (first_ms, last_ms) = *self.run.insert((first_ms.min(began_ms), last_ms.max(now_ms)));
+        if first_ms + LASTING_MS <= last_ms {
+            self.late_ms = Some(last_ms);
+        }
+    }
+
+    fn share(&self, now_ms: u64) -> Share {
+        let calm_ms = self.late_ms.map_or(u64::MAX, |at_ms| now_ms.saturating_sub(at_ms));
+        Share((calm_ms / PART_MS).min(PARTS.into()) as u8)
+    }
+
+    /// The count of this beat, unless that is used up.
+    fn room_to_shed(&mut self, now_ms: u64) -> Option<&mut usize> {
+        self.shed = self.shed.max((now_ms * BEATS_PER_S / 1000, 0));
+        Some(&mut self.shed.1).filter(|it| **it < SHED_JOURNALS_PER_S_MAX / BEATS_PER_S as usize)
+    }
+}
+
+impl Mailboxes {
+    /// Whether its rounds are late, while a twin takes phones.
+    pub fn is_making_way(&self, now: Time) -> bool {
+        self.share(now) == Share::NONE && self.twins_share(now) > Some(Share::NONE)
+    }
+
+    /// Says that a question has waited long, since `began_ms`, or has just been refused for the load.
+    pub(super) fn note_strain(&self, began_ms: u64, now: Time) {
+        let (mut record, now_ms) = (lock(&self.lateness.record), now.monotonic_ms);
+        let before = record.share(now_ms);
+        record.note((began_ms, now_ms));
+        if record.share(now_ms) < before {
+            drop(record);
+            self.forwarder().inspect(|forwarder| forwarder.wake_trunks());
+        }
+    }
+
+    /// The phones for which it takes new legs before a twin does. Its syncs count too, since they go on without phones.
+    pub(super) fn share(&self, now: Time) -> Share {
+        let sync_ms = self.sync_ms(now);
+        if sync_ms >= LONG_MS {
+            self.note_strain(now.monotonic_ms - sync_ms, now);
+        }
+        lock(&self.lateness.record).share(now.monotonic_ms)
+    }
+
+    /// Whether to send elsewhere a phone that it keeps waiting. That will ask about all its `journals` again.
+    pub(super) fn sheds(&self, phone: PeerKey, journals: usize, now: Time) -> bool {
+        let record = || lock(&self.lateness.record);
+        let may = self.share(now) == Share::NONE
+            && { record().room_to_shed(now.monotonic_ms).is_some() }
+            && self.twins_share(now).is_some_and(|share| share.has(phone));
+        may && record().room_to_shed(now.monotonic_ms).map(|it| *it += journals.max(1)).is_some()
+    }
+
+    /// Whether all its phones should try another address. Silent twins are no reason if they are heard on their trunks,
+    /// and have no room for all.
+    pub(super) fn is_cut_off(&self, now: Time) -> bool {
+        self.twins.as_ref().is_some_and(|twins| {
+            twins.is_cut_off(now)
+                && (twins.stands_aside() || self.twins_share(now).is_none_or(|it| it == Share::ALL))
+        })
+    }
+
+    /// The larger of its twins' shares, unless neither is known to serve.
+    fn twins_share(&self, now: Time) -> Option<Share> {
+        self.forwarder()?.twins_share(now)
+    }
+
+    fn forwarder(&self) -> Option<Arc<Forwarder>> {
+        self.lateness.forwarder.get()?.upgrade()
+    }
+}

@@ -1,0 +1,140 @@
+//! Who serves while a relay is slow, and not dead.
+
+use super::*;
+use crate::TrunkOutput;
+use crate::limits::SHED_JOURNALS_PER_S_MAX;
+use crate::relay::CELL_WAIT_MS;
+
+/// Three relays that forward. Their trunks take no time.
+struct Fronted(Trio);
+
+impl Fronted {
+    fn with(people: &People) -> Self {
+        let mut trio = Trio::with(people);
+        trio.phones.iter_mut().for_each(|line| line.is_closed = true);
+        trio.relay(A).link_down(LinkId(0));
+        for site in Site::ALL {
+            let layout = trio.layout.clone();
+            trio.relay(site).forward(layout.clone(), layout.relay_of(0, site).unwrap().clone());
+            site.others().into_iter().for_each(|far| trio.relay(site).trunk_up(key_of(far)));
+        }
+        let mut cell = Self(trio);
+        cell.run(MOMENT_MS);
+        cell
+    }
+
+    fn run(&mut self, for_ms: u64) {
+        for _ in 0..for_ms {
+            self.0.run(1);
+            for site in Site::ALL {
+                let relay = self.0.relays[site.index()].as_mut();
+                for output in relay.map(RelayNode::take_trunk_outputs).unwrap_or_default() {
+                    let TrunkOutput::Send(to, frame) = output else { continue };
+                    let far = self.0.relays[usize::from(to.0[0]) - 1].as_mut();
+                    far.into_iter().for_each(|it| it.handle_trunk_frame(key_of(site), &frame));
+                }
+            }
+        }
+    }
+
+    /// So many phones dial A, and each asks about a journal of its own.
+    fn crowd(&mut self, count: usize) -> Vec<Phone> {
+        let phone = |_| {
+            let key = crate::Hash::of("phone", &self.0.phones.len()).0;
+            let phone = self.0.dial(A, PeerKey(key));
+            self.0.say(phone, JournalId(key), [question()]);
+            phone
+        };
+        (0..count).map(phone).collect()
+    }
+
+    fn count_sent_off(&self, phones: &[Phone]) -> usize {
+        phones.iter().filter(|it| self.0.has_heard(**it, is_elsewhere)).count()
+    }
+
+    /// Of 64 phones that dial A now, how many it serves itself.
+    fn own_legs_of_64(&mut self) -> u64 {
+        let own_legs = |trio: &mut Trio| trio.relay(A).forwarder().unwrap().counts().own_legs;
+        let before = own_legs(&mut self.0);
+        self.crowd(64);
+        self.run(MOMENT_MS);
+        own_legs(&mut self.0) - before
+    }
+}
+
+fn key_of(site: Site) -> PeerKey {
+    PeerKey([site.index() as u8 + 1; 32])
+}
+
+#[test]
+fn a_relay_with_a_slow_disk_costs_a_phone_a_second_and_takes_phones_back_by_degrees() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    let listener = cell.0.ask(A, &people, guardian(&people, 0));
+    cell.run(MOMENT_MS);
+    cell.0.relay(A).sync_delay_ms = 3_000;
+    let (goods, head) = save(&people, 0, None, 1);
+    let first = cell.0.give(A, &people, [save(&people, 0, None, 1).0, question()]);
+    cell.run(CELL_WAIT_MS / 2 + MOMENT_MS);
+    assert_eq!([first, listener].map(|it| cell.count_sent_off(&[it])), [1, 0]);
+
+    let second = cell.0.give(A, &people, [goods, question()]);
+    cell.run(MOMENT_MS);
+    assert!(cell.0.is_confirmed(second) && cell.0.synced_copies(&people, head) >= 2);
+    let now = cell.0.now();
+    assert!(cell.0.relay(A).mailboxes().is_making_way(now));
+
+    cell.0.relay(A).sync_delay_ms = 0;
+    let taken = [2_000, 9_000, 9_000, 20_000].map(|pause_ms| {
+        cell.run(pause_ms);
+        cell.own_legs_of_64()
+    });
+    assert!(taken.is_sorted_by(|a, b| a < b) && [taken[0], taken[3]] == [0, 64], "{taken:?}");
+}
+
+#[test]
+fn a_late_relay_sheds_the_phones_that_it_keeps_waiting_at_a_bounded_pace() {
+    let mut cell = Fronted::with(&People::new(1));
+    cell.0.relay(A).sync_delay_ms = 1_500;
+    let crowd = cell.crowd(SHED_JOURNALS_PER_S_MAX / 2);
+    cell.run(CELL_WAIT_MS / 2 - MOMENT_MS);
+    assert_eq!(cell.count_sent_off(&crowd), 0);
+    cell.run(2 * MOMENT_MS);
+    assert!((1..=SHED_JOURNALS_PER_S_MAX / 4).contains(&cell.count_sent_off(&crowd)));
+}
+
+#[test]
+fn while_all_three_are_slow_nobody_moves() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    Site::ALL.into_iter().for_each(|site| cell.0.relay(site).sync_delay_ms = 1_200);
+    let (mut phones, mut last) = (Vec::new(), None);
+    for body in 0..4 {
+        let (goods, head) = save(&people, 0, last, body);
+        phones.push(cell.0.give(A, &people, [goods]));
+        cell.run(CELL_WAIT_MS - MOMENT_MS);
+        last = Some(head);
+    }
+    assert_eq!(cell.count_sent_off(&phones[1..]), 0);
+    assert!(cell.0.is_confirmed(phones[3]));
+    assert_eq!(cell.own_legs_of_64(), 64);
+}
+
+#[test]
+fn two_relays_that_are_both_late_keep_their_phones_until_one_is_heard_no_more() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    cell.0.kill(C);
+    [A, B].into_iter().for_each(|site| cell.0.relay(site).trunk_down(key_of(C)));
+    [(A, B), (B, A)].into_iter().for_each(|(from, to)| cell.0.stall(from, to));
+    [A, B].into_iter().for_each(|site| _ = cell.0.ask(site, &people, guardian(&people, 0)));
+    cell.run(2 * CELL_WAIT_MS);
+    let phones = [A, B].map(|site| cell.0.ask(site, &people, guardian(&people, 1)));
+    cell.run(CELL_WAIT_MS + MOMENT_MS);
+    assert_eq!(cell.count_sent_off(&phones), 0);
+
+    cell.0.relay(A).trunk_down(key_of(B));
+    cell.0.say(phones[0], people.id, [question()]);
+    cell.run(MOMENT_MS);
+    assert_eq!(cell.count_sent_off(&phones[..1]), 1);
+}
