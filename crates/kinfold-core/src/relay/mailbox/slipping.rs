@@ -288,6 +288,14 @@ impl Mailbox {
         if told(&slip) != told(&before) && had_slip {
             self.tell_of_slip(&slip, rows, cell)?;
         }
+        // Answers that cross give each guardian a stamp that never comes again, so its wait would stand still until
+        // its next wake. A doubted answer counts a break itself, so asking again after one would have no end.
+        if self.effects.is_from_twin && slip.breaks.counts() != before.breaks.counts() {
+            let inboxes = self.listeners.iter().map(|it| &it.inbox);
+            for inbox in inboxes.filter(|it| !it.was_doubted(self.id)) {
+                inbox.prompt(self.id, Prompt::Compare);
+            }
+        }
         Ok(result)
     }
 

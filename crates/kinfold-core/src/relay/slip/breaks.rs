@@ -39,7 +39,7 @@ impl Breaks {
         self.counts = self.counts.and_one_by(author);
     }
 
-    pub(super) fn counts(&self) -> Counts {
+    pub fn counts(&self) -> Counts {
         self.counts
     }
 
