@@ -176,6 +176,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [The CPU of relays and databases](servers-cpu.md)
 - [A save on a service](a-save-on-a-service.md)
 - [What a commit waits for](a-commits-waits.md)
+- [The rounds of a save](rounds-of-a-save.md)
 - [Slow readers leave half of the window to the others](slow-readers.md)
 - [A relay's line: whole wakes, in one order on all relays](the-line.md)
 - [Urgent frames: an agreement need not wait behind the crowd](urgent-frames.md)
