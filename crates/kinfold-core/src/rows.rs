@@ -3,8 +3,6 @@
 //! A key is a journal's local number, a table and that table's parts, all big-endian. Number 0
 //! holds what belongs to the node.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
@@ -232,8 +230,8 @@ pub(crate) struct Rows {
     pub has_dropped: bool,
     /// Encrypts the rows that would show the names of the owner's keys.
     seal: Option<Seal>,
-    /// By local number: what journals have written that their summaries do not count yet.
-    growth: BTreeMap<u64, Growth>,
+    /// With their local numbers: what journals have written that their summaries do not count yet. Few have at a time.
+    growth: SmallVec<[(u64, Growth); 1]>,
 }
 
 /// The keys and values of one journal's rows.
@@ -393,7 +391,7 @@ impl RowKey {
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, dirty: Dirty::No, has_dropped: false, seal: None, growth: BTreeMap::new() }
+        Self { store, dirty: Dirty::No, has_dropped: false, seal: None, growth: SmallVec::new() }
     }
 
     pub fn sealing(self, key: DataKey) -> Self {
@@ -613,11 +611,11 @@ impl Rows {
     }
 
     pub fn growth(&self, number: u64) -> Growth {
-        self.growth.get(&number).copied().unwrap_or_default()
+        self.place_of_growth(number).map(|at| self.growth[at].1).unwrap_or_default()
     }
 
     pub fn take_growth(&mut self, number: u64) -> Growth {
-        self.growth.remove(&number).unwrap_or_default()
+        self.place_of_growth(number).map(|at| self.growth.remove(at).1).unwrap_or_default()
     }
 
     /// Reads all rows under a journal's local number, and says what they take.
@@ -633,11 +631,15 @@ impl Rows {
 
     /// The growth of all journals together.
     pub fn growth_bytes(&self) -> i64 {
-        self.growth.values().map(|growth| growth.fact_bytes + growth.chain_bytes).sum()
+        self.growth.iter().map(|(_, growth)| growth.fact_bytes + growth.chain_bytes).sum()
     }
 
     fn row_bytes(&mut self, key: &RowKey) -> Result<u64> {
         Ok(self.store.get(&key.0)?.map_or(0, |value| key.0.len() + value.len()) as u64)
+    }
+
+    fn place_of_growth(&self, number: u64) -> std::result::Result<usize, usize> {
+        self.growth.binary_search_by_key(&number, |(number, _)| *number)
     }
 
     /// Notes that the row under `key` is about to take `bytes`.
@@ -647,7 +649,10 @@ impl Rows {
             let before = before_bytes.map_or_else(|| self.row_bytes(key), Ok)?;
             *share += bytes as i64 - before as i64;
             self.has_dropped |= before > 0 && key.0.get(5) == Some(&(Table::Segment as u8));
-            self.growth.insert(key.journal_number(), growth);
+            match self.place_of_growth(key.journal_number()) {
+                Ok(at) => self.growth[at].1 = growth,
+                Err(at) => self.growth.insert(at, (key.journal_number(), growth)),
+            }
         }
         Ok(())
     }
