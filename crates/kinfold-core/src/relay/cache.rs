@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex};
 use super::{Mailbox, Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
-/// The map of mailboxes is cut into this many parts, each with a lock.
-const SHARDS: usize = 1024;
+/// The map of mailboxes is cut into parts, each with a lock. So few mailboxes to a part mostly fit one node of its tree.
+const SHARD_MAILBOXES: usize = 4;
+const SHARDS_MAX: usize = 1 << 16;
 
 /// Most work holds a mailbox's lock for a moment, and this many tries outlast that.
 const LOCK_TRIES: usize = 8;
@@ -27,7 +28,8 @@ pub(super) struct Cache {
 
 impl Cache {
     pub fn new(count_max: usize, bytes_max: usize) -> Self {
-        let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
+        let count = (count_max / SHARD_MAILBOXES).clamp(1, SHARDS_MAX);
+        let shards = (0..count).map(|_| Mutex::default()).collect();
         let (loaded, bytes) = Default::default();
         Self { shards, loaded, bytes, count_max, bytes_max }
     }
@@ -85,7 +87,7 @@ impl Cache {
     }
 
     fn shard(&self, id: JournalId) -> &Mutex<BTreeMap<JournalId, Shared>> {
-        &self.shards[usize::from(u16::from_le_bytes([id.0[0], id.0[1]])) % SHARDS]
+        &self.shards[usize::from(u16::from_le_bytes([id.0[0], id.0[1]])) % self.shards.len()]
     }
 }
 
