@@ -14,6 +14,7 @@ use super::segments::Segment;
 const RECORD_BYTES_MAX: usize = 48 << 10;
 /// While this much of the log may be unwritten, each record is written at once.
 const BEHIND_BYTES_MAX: u64 = 4 << 20;
+const SPARE_BYTES_MAX: usize = 1 << 20;
 
 /// The end of the log.
 pub(super) struct Gathered {
@@ -28,6 +29,8 @@ pub(super) struct End {
     /// The position of the next record.
     pub at: u64,
     stretches: Vec<Stretch>,
+    /// The room of a stretch that has been written. A new one would take a page fault for each few records.
+    spare: Vec<u8>,
     /// The positions of the records that other threads are writing.
     pub writing: Vec<u64>,
 }
@@ -48,7 +51,7 @@ struct Stretch {
 
 impl Gathered {
     pub fn new(at: u64) -> Self {
-        let end = End { at, stretches: Vec::new(), writing: Vec::new() }.into();
+        let end = End { at, stretches: Vec::new(), spare: Vec::new(), writing: Vec::new() }.into();
         Self { end, written_to: at.into(), failure: Mutex::default() }
     }
 
@@ -65,7 +68,11 @@ impl Gathered {
             Some(last) if last.at + last.bytes.len() as u64 == at && at > segment.start => {
                 last.bytes.extend_from_slice(record)
             }
-            _ => end.stretches.push(Stretch { segment: segment.clone(), at, bytes: record.into() }),
+            _ => {
+                let mut bytes = std::mem::take(&mut end.spare);
+                record.clone_into(&mut bytes);
+                end.stretches.push(Stretch { segment: segment.clone(), at, bytes });
+            }
         }
         fits
     }
@@ -88,6 +95,9 @@ impl Gathered {
         *failure = failure
             .take()
             .or_else(|| stretches.iter().find_map(|it| write(&it.segment, it.at, &it.bytes).err()));
+        if let Some(it) = stretches.into_iter().find(|it| it.bytes.capacity() <= SPARE_BYTES_MAX) {
+            self.end().spare = it.bytes;
+        }
         failure.clone().map_or(Ok(()), Err).inspect(|()| self.written_to.store(end, SeqCst))
     }
 }

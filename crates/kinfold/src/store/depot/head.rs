@@ -87,7 +87,13 @@ impl Head {
         let version = Version { key, start, value: value.map(|value| self.keep(value)), layer };
         match old.as_ref().is_some_and(|old| old.layer == layer) {
             true => self.versions[index] = version,
-            false => self.versions.insert(index, version),
+            false => {
+                // Doubling would leave most of that room unused for good.
+                if self.versions.len() == self.versions.capacity() {
+                    self.versions.reserve_exact(4 + self.versions.len() / 4);
+                }
+                self.versions.insert(index, version);
+            }
         }
         old?.value.map(|value| value.len())
     }
@@ -102,19 +108,26 @@ impl Head {
     /// Appends to `out` one layer that takes the place of the changes since, and of all layers but
     /// the first `kept`.
     pub fn write_layer(&mut self, kept: usize, out: &mut Vec<u8>) {
-        let mut versions = Vec::with_capacity(self.versions.len());
-        for all in self.by_key(0) {
-            let (newer, older) =
-                all.split_at(all.partition_point(|it| usize::from(it.layer) >= kept));
-            let old = older.first().and_then(|old| old.value.as_ref());
-            if let Some(new) = newer.first().filter(|new| new.value.is_some() || old.is_some()) {
-                let before = versions.last().map(|before: &Version| self.at(&before.key));
-                self.write_change(new, old, before, out);
-                versions.push(Version { layer: kept as u8, ..new.clone() });
+        // The versions that stay move down to `end`, over those that have been read.
+        let (mut at, mut end, mut patch) = (0, 0_usize, Vec::new());
+        while let Some(all) = { self.by_key(at).next() } {
+            let newer = all.iter().take_while(|it| usize::from(it.layer) >= kept).count();
+            let (old, older) =
+                (all.get(newer).and_then(|it| it.value.as_ref()), at + newer..at + all.len());
+            if newer > 0 && (all[0].value.is_some() || old.is_some()) {
+                let before = end.checked_sub(1).map(|last| self.at(&self.versions[last].key));
+                self.write_change(&all[0], old, before, (&mut patch, out));
+                self.versions[end] = Version { layer: kept as u8, ..all[0].clone() };
+                end += 1;
             }
-            versions.extend_from_slice(older);
+            if end < older.start {
+                older.clone().zip(end..).for_each(|(from, to)| self.versions.swap(from, to));
+            }
+            (at, end) = (older.end, end + older.len());
         }
-        (self.versions, self.layers) = (versions, kept + 1);
+        self.versions.truncate(end);
+        self.versions.shrink_to(2 * end);
+        self.layers = kept + 1;
         self.drop_garbage();
     }
 
@@ -127,17 +140,18 @@ impl Head {
         new: &Version,
         old: Option<&Range<u32>>,
         key_before: Option<&[u8]>,
-        out: &mut Vec<u8>,
+        (patch, out): (&mut Vec<u8>, &mut Vec<u8>),
     ) {
         let (key, value) = (self.at(&new.key), new.value.as_ref().map(|value| self.at(value)));
-        let patch = old.zip(value).and_then(|(old, value)| patch::make(self.at(old), value));
-        let (key, kind, value) = match (&patch, value) {
-            (Some(patch), _) => {
+        let is_patched =
+            old.zip(value).is_some_and(|(old, value)| patch::make_into(patch, self.at(old), value));
+        let (key, kind, value) = match (is_patched, value) {
+            (true, _) => {
                 let enough = key_before.map_or(0, |before| patch::common_bytes(before, key) + 1);
                 (&key[..enough], PATCHED, Some(&patch[..]))
             }
-            (None, Some(_)) => (key, WHOLE, value),
-            (None, None) => (key, DELETED, None),
+            (false, Some(_)) => (key, WHOLE, value),
+            (false, None) => (key, DELETED, None),
         };
         put_bytes(out, key);
         put_number(out, kind);
@@ -160,8 +174,11 @@ impl Head {
     }
 
     fn by_key(&self, from: usize) -> impl Iterator<Item = &[Version]> {
-        self.versions[from..]
-            .chunk_by(|one, next| one.layer > next.layer && self.at(&one.key) == self.at(&next.key))
+        self.versions[from..].chunk_by(|one, next| {
+            one.layer > next.layer
+                && one.start == next.start
+                && self.at(&one.key) == self.at(&next.key)
+        })
     }
 
     /// The place of the first version whose key is not below `key`.
