@@ -2,6 +2,7 @@
 //!
 //! A relay's threads free what others have allocated, hundreds of times for each save, and glibc takes a lock for many of
 //! those. It keeps the large blocks and all of a phone's, since it resizes those in place and gives them back at once.
+//! journal/cost-of-a-save-on-a-cell.md has the figures.
 
 #![expect(unsafe_code, reason = "an allocator has no safe interface")]
 
@@ -24,6 +25,10 @@ pub struct Allocator;
 /// Gives all further small blocks to mimalloc.
 pub fn pool_small_blocks() {
     mimalloc::option_set(sys::mi_option_arena_reserve, RESERVED_KIB);
+    // Huge pages gain 8% of the CPU. They are off since they take more memory, and a fault may wait for the kernel
+    // to gather one. Where cores are short and memory is not, `MIMALLOC_ALLOW_THP=2` turns them on.
+    // SAFETY: It only sets a number.
+    unsafe { sys::mi_option_set_default(sys::mi_option_allow_thp, 0) };
     POOLED_BYTES_MAX.store(SMALL_BYTES, Relaxed);
 }
 
