@@ -17,4 +17,4 @@ The owner listed it with no trouble, and the laptop said `removed` for good.
 **Tests.** In `phases/orders.rs`: `a_refused_recovery_keeps_the_seat_that_the_phone_had_accepted`, `a_refused_recovery_keeps_the_key_of_a_cancelled_request_that_can_still_win`
 and `a_removed_device_still_shows_its_data_once_its_recovery_has_lost`.
 
-**Cost.** One more bit in a byte of flags in the vault. A phone that has made two requests, and lost both, says `invited` and not `removed`.
+**Cost.** One more bit in a byte of flags in the vault. A new phone that has made two requests, and lost both, says `invited` and not `removed`.

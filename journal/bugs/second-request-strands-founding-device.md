@@ -1,6 +1,6 @@
-# A device of the genesis that has asked twice to recover is `catching_up` for good
+# A device of the genesis that has asked twice to recover was `catching_up` for good
 
-Open. **Found by** the tester of the fixes to values and recoveries (a model). The case of this name shows it, also on 1f96463d.
+**Found by** the tester of the fixes to values and recoveries (a model). The case of this name shows it, also on 1f96463d.
 
 **Trigger.** Plain use. A laptop accepts a device's seat in a draft, and the owner founds. Before its first sync it asks to recover twice, and neither request goes on: here both are cancelled. A random walk also met it with an outdated link.
 
@@ -12,4 +12,8 @@ Open. **Found by** the tester of the fixes to values and recoveries (a model). T
 
 **Repeats** every time. The control asks once.
 
-**Cure to try.** Clear `needs_base` when the seat that the phone gets is one of the genesis and its key is not lost.
+**Fix.** A device whose seat is of the genesis needs no base, whatever it has asked for. Nothing came before that seat.
+
+**Test.** `a_device_of_the_genesis_works_though_it_has_asked_twice_to_recover`.
+
+**Cost.** None.

@@ -244,9 +244,9 @@ impl Env {
             let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
             request.journal() == journal.id && !added
         });
-        // A key that it had made before it was removed is no sign that a new seat will come.
+        // A key that it had made before it was removed, or for a request that has ended, is no sign of a new seat.
         let is_invited = record.unseated.is_some()
-            && !(record.device.ready
+            && !(record.has_been_ready()
                 && record.invited.is_none_or(|(_, chain)| journal.epoch.removal >= chain));
         Ok(match seat {
             _ if record.is_deleted() || journal.epoch.has_ended() => Phase::Deleted,

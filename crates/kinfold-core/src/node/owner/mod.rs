@@ -106,6 +106,10 @@ impl Owner<'_> {
         self.end_removed_seats(journal)?;
         self.review_completeness(journal)?;
         if let Some(device) = self.env.device(journal) {
+            // Nothing came before a seat of the genesis, whatever the phone has asked for since it accepted.
+            if device.joined == 0 && self.env.vault.record(journal.id)?.device.needs_base {
+                self.env.vault.device_mut(journal.id)?.do_without_base();
+            }
             if let Some(proof) = may_sign {
                 self.sign_base(journal, &device)?;
                 let awaits_handovers = self.reader(journal).awaits_handovers;

@@ -273,6 +273,47 @@ fn a_removed_device_still_shows_its_data_once_its_recovery_has_lost() {
 }
 
 #[test]
+fn a_removed_device_shows_its_data_once_it_has_cancelled_its_recovery_which_may_yet_win() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.put(OWNER, "later", b"hello");
+    let journal = world.journal;
+    let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+    let (_, request) = world.call(SECOND, |node| node.recover(&link)).unwrap();
+    cancel_all(&mut world, SECOND);
+    world.run();
+    assert_eq!(world.status(SECOND).phase, Phase::Removed);
+    assert_eq!(world.settled(SECOND, "note"), [b"hello"]);
+    GUARDIANS.iter().for_each(|guardian| world.approve(*guardian, &request));
+    world.run_for(60_000);
+    world.wake(&[SECOND]);
+    world.run_for(60_000);
+    assert_eq!(world.status(SECOND).phase, Phase::Active);
+    assert_eq!(world.settled(SECOND, "later"), [b"hello"]);
+}
+
+#[test]
+fn a_device_of_the_genesis_works_though_it_has_asked_twice_to_recover() {
+    let mut world = World::unfounded(1, |_| {});
+    world.only(&OTHERS);
+    let journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.journal = journal;
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    for _ in 0..2 {
+        let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+        world.call(SECOND, |node| node.recover(&link)).unwrap();
+        cancel_all(&mut world, SECOND);
+    }
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.get(SECOND, "note", Scope::Settled), Ok(vec![b"hello".into()]));
+}
+
+#[test]
 fn a_link_that_the_phone_knows_to_be_outdated_changes_nothing() {
     let walk = walk(false, &[RecoverTooLate, Wake, AcceptElsewhere, RecoverTooLate]);
     assert_eq!(walk.world.own(NEW), walk.world.own(SECOND));

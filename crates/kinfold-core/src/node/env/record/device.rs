@@ -206,7 +206,7 @@ impl DeviceRecord {
         self.want_challenge();
     }
 
-    /// A phone with a stale vault and no device's seat has fetched all that it may have shown.
+    /// It has a seat of the genesis. Or its vault is stale, it has no device's seat, and has fetched all that it may have shown.
     pub fn do_without_base(&mut self) {
         self.0.needs_base = false;
     }

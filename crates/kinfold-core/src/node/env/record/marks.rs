@@ -86,6 +86,11 @@ impl Record {
         self.device.ready && !self.is_behind()
     }
 
+    /// Whether it is ready as a device, or was until it asked to recover.
+    pub fn has_been_ready(&self) -> bool {
+        self.device.ready || self.flags.0 & Flags::WAS_READY != 0
+    }
+
     pub fn is_deleted(&self) -> bool {
         self.told_of_end_s.is_some()
     }

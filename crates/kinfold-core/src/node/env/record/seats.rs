@@ -82,8 +82,9 @@ impl Record {
     /// With no seat to come, a removed device shows its data again.
     pub fn give_up_request(&mut self, awaited: Option<SeatKey>, is_seated: bool) {
         self.0.unseated = awaited;
-        let was_ready = self.0.flags.clear(Flags::WAS_READY);
-        self.0.device.0.ready |= was_ready && awaited.is_none() && !is_seated;
+        if awaited.is_none() {
+            self.0.device.0.ready |= self.0.flags.clear(Flags::WAS_READY) && !is_seated;
+        }
     }
 
     /// The seat that it awaits answers an invitation that was made with this `chain` of commits.
@@ -100,7 +101,7 @@ impl Record {
         if std::mem::take(&mut self.0.device.0.ready) {
             self.0.flags.set(Flags::WAS_READY);
         }
-        // A seat in the genesis, which an invitation may yet bring, can have no base.
+        // An invitation may yet bring a seat that needs no base.
         self.0.device.0.needs_base |= self.invited.is_none();
     }
 

@@ -56,7 +56,10 @@ impl Owner<'_> {
         );
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
-        if !readable || !record.has_its_data() || record.is_stale() {
+        // Only a seat that a request has brought after all must wait for its base.
+        let has_data = record.has_its_data()
+            || (phase == Phase::Removed && record.has_been_ready() && !record.is_behind());
+        if !readable || !has_data || record.is_stale() {
             let is_ready = record.has_its_data();
             self.reader(journal).has_refused |= is_ready;
             return Err(self.env.inactive(journal, phase, self.heard.is_metered)?);
