@@ -47,6 +47,8 @@ pub(in crate::node) struct Finds {
     pub copies: Cut,
     /// Each replaced write whose list is all that [hides](hiding) a settled one, and that one.
     hides: Vec<[Place; 2]>,
+    /// Those among them that hold in any view, and not only by a spare whose batch has settled.
+    hides_outright: Vec<[Place; 2]>,
 }
 
 type ByLog = BTreeMap<LogId, Positions>;
@@ -75,7 +77,7 @@ impl Survey {
                 return Ok(false);
             }
         }
-        self.leaves_hidden(journal, rows, compaction)
+        self.leaves_an_ender(journal, rows, compaction)
     }
 
     /// Whether the fact at `place` in a bulk lane is a write in the index, a chunk of one, or released.

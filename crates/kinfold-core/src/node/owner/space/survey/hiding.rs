@@ -2,6 +2,9 @@
 //!
 //! The hidden write would show again without that list. So a compaction names such a write only together with
 //! all that it hides, and one wait frees both.
+//!
+//! A write can come to hide another after that was planned, as when a batch settles. So the devices that check a
+//! compaction ask for less: one write that hides it must outlast each hidden one.
 
 use std::collections::BTreeSet;
 
@@ -62,23 +65,62 @@ impl Survey {
         rows: &mut Rows,
         compaction: &Compaction,
     ) -> Result<bool> {
-        let mut named = Vec::new();
-        for (head, spans) in compaction.named().filter(|(_, spans)| !spans.is_empty()) {
-            named.extend(journal.find(rows, &head)?.map(|top| (top, spans)));
-        }
-        let names = |place: Place| {
-            let mut at_seq = named.iter().filter(|(_, spans)| spans.has(place.seq));
-            at_seq.any(|(top, _)| journal.below(*top, place.seq) == Some(place))
-        };
+        let names = names_of(journal, rows, compaction)?;
         Ok(self.unreleased_hides(journal).all(|[by, hidden]| !names(by) || names(hidden)))
     }
 
+    /// Whether each write that `compaction` leaves hidden stays so, in whatever order the waits end.
+    pub(super) fn leaves_an_ender(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        compaction: &Compaction,
+    ) -> Result<bool> {
+        let names = names_of(journal, rows, compaction)?;
+        let exposed = self.unreleased_hides(journal).filter(|it| names(it[0]) && !names(it[1]));
+        let exposed = Places::from_iter(exposed.map(|[_, hidden]| at(hidden)));
+        let mut lasting = Vec::from_iter(self.unreleased(journal, &self.finds.hides_outright));
+        lasting.retain(|&[by, hidden]| exposed.contains(&at(hidden)) && !names(by));
+        for waiting in journal.root.compactions.waiting.iter().filter(|it| !it.deletes) {
+            if !lasting.is_empty() {
+                let other = journal.compaction(rows, waiting.epoch)?;
+                let names = names_of(journal, rows, &other)?;
+                lasting.retain(|&[by, hidden]| !names(by) || names(hidden));
+            }
+        }
+        Ok(exposed == lasting.into_iter().map(|[_, hidden]| at(hidden)).collect())
+    }
+
     fn unreleased_hides(&self, journal: &Journal) -> impl Iterator<Item = [Place; 2]> {
-        self.finds.hides.iter().copied().filter(|pair| {
+        self.unreleased(journal, &self.finds.hides)
+    }
+
+    fn unreleased(
+        &self,
+        journal: &Journal,
+        pairs: &[[Place; 2]],
+    ) -> impl Iterator<Item = [Place; 2]> {
+        pairs.iter().copied().filter(|pair| {
             pair.iter()
                 .all(|it| !has(&self.released, journal.root.branches[it.branch].tip.log, it.seq))
         })
     }
+}
+
+/// Tells whether `compaction` names a fact.
+fn names_of<'a>(
+    journal: &'a Journal,
+    rows: &mut Rows,
+    compaction: &Compaction,
+) -> Result<impl Fn(Place) -> bool + use<'a>> {
+    let mut named = Vec::new();
+    for (head, spans) in compaction.named().filter(|(_, spans)| !spans.is_empty()) {
+        named.extend(journal.find(rows, &head)?.map(|top| (top, spans)));
+    }
+    Ok(move |place: Place| {
+        let mut at_seq = named.iter().filter(|(_, spans)| spans.has(place.seq));
+        at_seq.any(|(top, _)| journal.below(*top, place.seq) == Some(place))
+    })
 }
 
 fn at(place: Place) -> (usize, u64) {
