@@ -64,6 +64,12 @@ At first the third row did not end within two minutes for 1,000 pending batches:
 A review suspected that this loses what keeps deleted copies from returning. It does not: no compaction names a copy before a settled tally has it, and the next survey tallies what a pass has left.
 `a_copy_from_a_pass_that_was_cut_short_stays_deleted_after_a_compaction` shows that. The code now says so.
 
+## Later changes
+
+- Keeping ends only the values of an unchosen key that its orphan [knew of](bugs/keeping-ends-concurrent-edit-in-successor.md).
+- Small values that no run holds [go ahead as chunks](bugs/rotated-notes-can-never-be-kept.md).
+- A word [goes on sparing](bugs/kept-note-ends-film-in-successor.md) a value whose rename never came.
+
 ## Left
 
 - A successor still parts a group that has a value in doubt, more than 256 keys or 128 MiB, or no side stream in which it replaces nothing. A moved value then keeps its old name until the pass's list, so it always has one.

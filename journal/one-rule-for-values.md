@@ -60,7 +60,7 @@ Others fell to a tester (a model) and to the hostile simulator.
 - Any dropped fact before a batch passed for a part of it, which stopped the reads of most metered sleepers. A batch's first write now says that it is.
 - Any delete in a bulk lane passed for a rename. When a kept orphan's plain delete became an orphan again, the old value showed beside later edits.
 - Each device checked that a compaction kept the writes which it would have kept itself. That depends on the pending facts that it holds, so it could cancel an honest one.
-  Two of 400 `renames` seeds had space that never came back, and one of them had such a cancel. That is not traced.
+  Two of 400 `renames` seeds had space that never came back, and one of them had such a cancel. [A later fix](bugs/space-never-comes-back-after-renames.md) has the cause.
   Letting only the planner look was tried, and taken back: a thief's compaction could then bring a replaced value back, which `a_compaction_is_cancelled_if_it_names_a_list_without_the_photo_that_only_it_hides` caught.
 
 A batch's delete still names its own values as spares. No read needs that, but a phone of 1f96463d would otherwise end them.
@@ -88,9 +88,6 @@ The order can still be wrong if the put already has eight spares, or its list is
 - A write walks those of its key that it does not descend from.
 
 ## Left open
-
-A device that has slept through a compaction can get a whole batch without bodies, and a later note under the old name. It then lacks the renamed value until it has what replaced that.
-Nothing in the facts tells it. Keeping the batch's writes would leave a replaced value on the holders for good.
 
 An edit by a device of 0.9.0 descends from one put of a batch, and so settles the puts before it. Its facts are signed, and a guardian cannot read the marks.
 Hiding those puts until the rest has settled would lose acknowledged values if their device is then removed.

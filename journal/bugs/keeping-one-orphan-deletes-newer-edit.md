@@ -10,4 +10,4 @@
 
 **Test.** `keeping_a_rename_ends_no_newer_value_of_the_old_name_unasked`, and the case of this name.
 
-**Cost.** That key must be chosen too, or be decided first. In a successor, only a value that is no copy counts as newer, so a concurrent edit in the former journal is not seen.
+**Cost.** That key must be chosen too, or be decided first. A successor needed [a fix of its own](keeping-ends-concurrent-edit-in-successor.md).

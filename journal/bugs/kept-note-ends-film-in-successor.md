@@ -6,8 +6,9 @@
 
 **Cause.** The ties looked only at batches that are held or parked, and not at what the note itself spares.
 
-**Fix.** A word that spares a standing value for an absent batch has a new name that is unknown. Keeping it is a conflict.
+**Fix.** The kept note spares that value too, so both show as they did before. The film ends when its phone brings the rename, or with the owner's next save.
+At first keeping it was a conflict, so such a note could never be kept.
 
-**Test.** `a_note_is_not_kept_over_a_film_whose_rename_never_came`, and the case of this name.
+**Tests.** `a_kept_note_leaves_a_film_to_its_rename_that_never_came`, `a_kept_note_leaves_a_film_to_a_removed_phones_rename_that_never_came`, and the case of this name.
 
-**Cost.** Such a note must be read and saved by hand, and its orphan discarded.
+**Cost.** It is still a conflict while a device of 0.9.0 is seated, which would not heed the spare.

@@ -10,5 +10,5 @@
 
 **Cost.** The pass holds 8 bytes for each key of such a batch, and reads each such key's history once more.
 
-**Left.** The room is the same, which `succeed-takes-much-room-for-pending-batches` shows. The ties could be stored once for each batch, and end with its last orphan.
+**Left.** The room took [another fix](succeed-takes-much-room-for-pending-batches.md).
 An orphan whose key is vacated still has a search of its own, so wide batches of renames stay slow.

@@ -271,7 +271,6 @@ fn a_successor_has_the_parked_value_of_a_key_that_was_renamed() {
 }
 
 #[test]
-#[should_panic(expected = "shows a value that is not firm")]
-fn known_issue_a_successor_shows_only_firm_values_after_renames() {
+fn a_successor_shows_only_firm_values_after_renames() {
     hold(Kind::Renames, 99_000_091..99_000_092, &[]);
 }

@@ -332,3 +332,49 @@ fn another_value_of_the_same_length_does_not_stand_for_a_renamed_one() {
     decide(&mut world, "pin", Node::discard_orphan).unwrap();
     assert_eq!(decide(&mut world, "note", Node::keep_orphan), Err(Error::Conflict));
 }
+
+#[test]
+fn renames_of_more_small_values_than_a_run_holds_cross_whole() {
+    let names = ["note", "first", "second", "third", "fourth"];
+    let page = |n: usize| bytes(n as u8, 60_000);
+    for is_kept in [false, true] {
+        let mut world = World::new(1);
+        (0..4).for_each(|n| _ = world.put(OWNER, names[n], &page(n + 1)));
+        world.run();
+        world.only(&OTHERS);
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+        world.run();
+        (!is_kept).then(|| add_again(&mut world));
+        (0..4).rev().for_each(|n| rename(&mut world, names[n], names[n + 1], &page(n + 1)));
+        world.put(SECOND, "note", &page(0));
+        is_kept.then(|| add_again(&mut world));
+        set_guardians_metered(&mut world, true);
+        meet(&mut world);
+        is_kept.then(|| keep_among(&mut world, "note", &names));
+        assert_eq!(orphans(&mut world), [""; 0]);
+        meet(&mut world);
+        assert!(names.map(|it| world.settled(OWNER, it).concat())[..4] == [1, 2, 3, 4].map(page));
+        set_guardians_metered(&mut world, false);
+        meet(&mut world);
+        assert!(names.map(|it| world.settled(OWNER, it).concat()) == [0, 1, 2, 3, 4].map(page));
+        world.call(OWNER, |node| node.succeed(true)).unwrap();
+        world.journal = world.own(OWNER).unwrap();
+        world.found(OWNER, &[], &GUARDIANS, 0);
+        meet(&mut world);
+        assert!(names.map(|it| world.settled(OWNER, it).concat()) == [0, 1, 2, 3, 4].map(page));
+    }
+}
+
+#[test]
+fn a_kept_note_leaves_a_film_to_a_removed_phones_rename_that_never_came() {
+    let mut world = removed_while_away();
+    rename(&mut world, "film", "wedding", &film());
+    world.put(SECOND, "film", b"new");
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    add_again(&mut world);
+    meet(&mut world);
+    let note = world.call(OWNER, |node| node.last_orphan(&"film".into())).unwrap().unwrap();
+    world.call(OWNER, |node| node.keep_orphan(&note)).unwrap();
+    meet(&mut world);
+    assert!(world.settled(OWNER, "film") == [b"new".into(), film()]);
+}

@@ -2,6 +2,7 @@
 
 use kinfold_core::*;
 
+use crate::deletion::pass_days;
 use crate::space::lists::{compact, set_metered};
 use crate::world::*;
 
@@ -264,6 +265,29 @@ fn compact_alone(world: &mut World, phone: usize) {
 }
 
 #[test]
+fn a_compaction_goes_on_though_a_note_that_it_names_comes_to_hide_a_renamed_value() {
+    let mut world = with_a_shared(b"draft");
+    rename(&mut world, TABLET, ("new", b"draft"), true);
+    meet(&mut world, &[TABLET, OWNER, SECOND]);
+    for (phone, note) in [(OWNER, "first"), (SECOND, "second")] {
+        world.put(phone, "old", note.as_bytes());
+        with_guardians(&mut world, &[OWNER, SECOND]);
+    }
+    world.only(&[&[OWNER], &GUARDIANS[..]].concat());
+    world.propose(OWNER, Operation::Compact);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    assert_eq!(world.call(OWNER, Node::space).unwrap().waiting_bytes, 5);
+    set_guardians_metered(&mut world, false);
+    [TABLET, LAPTOP, OWNER].into_iter().for_each(|it| with_guardians(&mut world, &[it]));
+    pass_days(&mut world, 34, &[&DEVICES[..], &GUARDIANS].concat());
+    let history = shown(&mut world, OWNER, Scope::History);
+    assert_eq!(history, ["second", "draft"], "the compaction was cancelled");
+    assert_eq!(recovered(&mut world), ["second"]);
+}
+
+#[test]
 fn a_compaction_keeps_a_replaced_write_while_only_its_riders_end_another() {
     let mut world = family();
     world.put(TABLET, "old", &large("first"));
@@ -338,6 +362,49 @@ fn a_sleeper_that_has_only_half_of_a_rename_says_that_it_is_catching_up() {
     set_metered(&mut world, LAPTOP, false);
     with_guardians(&mut world, &[LAPTOP]);
     assert!(world.settled(LAPTOP, "new") == [large("scan")] && settled(&mut world, LAPTOP) == NONE);
+}
+
+#[test]
+fn so_does_one_that_has_none_of_it_and_a_later_note_under_the_old_name() {
+    for (writer, renames) in [(OWNER, 0), (TABLET, 0), (OWNER, 2)] {
+        let mut world = with_a_shared(b"draft");
+        set_guardians_metered(&mut world, false);
+        rename(&mut world, OWNER, ("new", b"draft"), false);
+        world.put(OWNER, "new", &large("scan"));
+        with_guardians(&mut world, &[OWNER, writer]);
+        for _ in 0..renames {
+            world.put(writer, "old", b"another");
+            rename(&mut world, writer, ("new", b"another"), false);
+            world.put(OWNER, "new", &large("scan"));
+        }
+        ["first", "note"].iter().for_each(|it| _ = world.put(writer, "old", it.as_bytes()));
+        with_guardians(&mut world, &[OWNER, writer]);
+        compact_alone(&mut world, OWNER);
+        set_metered(&mut world, LAPTOP, true);
+        with_guardians(&mut world, &[LAPTOP]);
+        assert_eq!(world.get(LAPTOP, "old", Scope::Latest), Err(Error::Busy(Busy::CatchingUp)));
+        set_metered(&mut world, LAPTOP, false);
+        with_guardians(&mut world, &[LAPTOP]);
+        assert!(world.settled(LAPTOP, "new") == [large("scan")]);
+        assert_eq!(settled(&mut world, LAPTOP), ["note"]);
+    }
+}
+
+#[test]
+fn a_sleeper_reads_on_if_no_value_that_it_had_was_renamed_while_it_slept() {
+    for is_seen in [false, true] {
+        let mut world = family();
+        world.put(OWNER, "old", b"draft");
+        rename(&mut world, OWNER, ("new", b"draft"), false);
+        world.put(OWNER, "old", b"first");
+        is_seen.then(|| with_guardians(&mut world, &DEVICES));
+        world.put(OWNER, "new", &large("scan"));
+        world.put(OWNER, "old", b"note");
+        compact_alone(&mut world, OWNER);
+        set_metered(&mut world, LAPTOP, true);
+        with_guardians(&mut world, &[LAPTOP]);
+        assert_eq!(settled(&mut world, LAPTOP), ["note"]);
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 //! Large values thus stay pending, or are lacked, while notes overtake them. The users begin before the storm,
 //! and go on beside the [edits](super::edits).
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 use kinfold_core::limits::CHUNK_BYTES;
 use kinfold_core::{Error, Head, Key, KeyEdit, Node};
@@ -14,6 +16,8 @@ use super::storm::phones;
 use super::trial::Trial;
 use crate::sim::{HostId, MILLISECOND_US};
 
+pub(super) type OldNames = BTreeMap<Key, Key>;
+
 /// The users of one seed.
 pub(super) struct Renames {
     dice: Dice,
@@ -23,6 +27,8 @@ pub(super) struct Renames {
     metered_percent: u64,
     large_percent: u64,
     names: u64,
+    /// The hot name from which each new name has its value.
+    pub(super) old_names: OldNames,
     ending: Ending,
 }
 
@@ -31,7 +37,8 @@ impl Renames {
         let mut dice = Dice::new("renames", seed);
         let kind = dice.pick(&[Kind::Edits, Kind::Edits, Kind::Edits, Kind::Months]);
         let (metered_percent, large_percent) = (dice.pick(&[50, 90]), dice.pick(&[30, 60]));
-        Self { dice, kind, metered_percent, large_percent, names: 0, ending: Ending::default() }
+        let (names, old_names, ending) = Default::default();
+        Self { dice, kind, metered_percent, large_percent, names, old_names, ending }
     }
 
     /// A put, a delete or a rename of a hot name. Nothing else writes a new name.
@@ -43,15 +50,13 @@ impl Renames {
             (Key::new(HOT_CONTEXT, self.names.to_string()), vec![self.names as u8; bytes]);
         match self.dice.within(0..=9) {
             0 => vec![KeyEdit::Delete(hot)],
-            1..=3 => vec![KeyEdit::Delete(hot), KeyEdit::Put(new, value)],
+            1..=3 => {
+                self.old_names.insert(new.clone(), hot.clone());
+                vec![KeyEdit::Delete(hot), KeyEdit::Put(new, value)]
+            }
             _ => vec![KeyEdit::Put(hot, value)],
         }
     }
-}
-
-/// Whether a rename has given `key` its value.
-pub(super) fn is_new_name(key: &Key) -> bool {
-    key.context == HOT_CONTEXT && key.name.parse::<u64>().is_ok()
 }
 
 /// Has the users work for a while before any other fault.

@@ -127,7 +127,8 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             fault => strike(trial, fault),
         }
         for device in trial.devices.clone().into_iter().filter(|_| left % SUCCESSOR_EVERY == 0) {
-            if successor::copies_all(trial.world.disk(device), trial.journal)? {
+            let old_names = trial.renames.as_ref().map(|it| &it.old_names);
+            if successor::copies_all(trial.world.disk(device), trial.journal, old_names)? {
                 trial.record("successor_checked", device, format_args!(""));
             }
         }

@@ -17,6 +17,8 @@ use crate::{Head, LogId};
 const FIRST_TURN: u64 = 2 * RUN_FACTS_MAX as u64;
 /// The note of a batch's first write, which is just before those.
 const OPENING: u64 = FIRST_TURN - 1;
+/// Where the notes of earlier moves begin, past any turn.
+const FIRST_MOVE: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::node) struct Sitting(pub [u8; 3]);
@@ -141,7 +143,19 @@ impl Stretch {
 
     /// That turn, if it is such a range.
     pub fn turn(&self) -> Option<u64> {
-        self.first.checked_sub(FIRST_TURN).filter(|it| *self == Self::of_turn(self.log, *it))
+        let turn = self.first.checked_sub(FIRST_TURN).filter(|_| self.first < FIRST_MOVE);
+        turn.filter(|it| *self == Self::of_turn(self.log, *it))
+    }
+
+    /// The one by which a write says that the last one to vacate its key in `log` was at `seq`.
+    pub fn of_move(log: LogId, seq: u64) -> Self {
+        Self { first: FIRST_MOVE.saturating_add(seq), ..Self::of_batch(log) }
+    }
+
+    /// That log and position, if it is such a range.
+    pub fn earlier_move(&self) -> Option<(LogId, u64)> {
+        let seq = self.first.checked_sub(FIRST_MOVE)?;
+        (*self == Self::of_move(self.log, seq)).then_some((self.log, seq))
     }
 
     /// Whether it is no range of writes, but a hash or a note of a batch.

@@ -84,6 +84,8 @@ pub(in crate::node) struct Pass {
     orphans: VecDeque<(Key, Source, bool)>,
     /// What the orphans of each batch need, unless their keys are vacated.
     ties: BTreeMap<Head, Ties>,
+    /// The lists of tied keys that it has saved.
+    tied_keys: BTreeSet<SaveId>,
     /// The keys that it plans, if a [`look`] has spared it the others.
     only: Option<BTreeSet<Key>>,
     stages: &'static [Stage],
@@ -163,6 +165,7 @@ impl Owner<'_> {
             batches: Batches::default(),
             orphans: VecDeque::new(),
             ties: BTreeMap::new(),
+            tied_keys: BTreeSet::new(),
             only: None,
             stages: &STAGES,
             page: VecDeque::new(),

@@ -386,18 +386,82 @@ fn the_orphans_of_a_rename_are_kept_together() {
 }
 
 #[test]
-fn a_note_is_not_kept_over_a_film_whose_rename_never_came() {
-    let film = bytes(1, 100_000);
-    let mut world = with_values(&[("secret", &film)]);
-    let rename = [KeyEdit::Delete("secret".into()), KeyEdit::Put("pin".into(), film.clone())];
-    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
-    world.call(SECOND, |node| node.apply(&rename, &[])).unwrap();
-    world.put(SECOND, "secret", b"note");
+fn keeping_a_rename_ends_no_concurrent_edit_of_the_old_name_unasked() {
+    for editor in [OWNER, THIRD] {
+        let mut world = with_an_orphaned_rename(|world| {
+            world.put(editor, "secret", b"newer");
+            meet(world, &GUARDIANS, &[editor, OWNER]);
+        });
+        assert_eq!(shown(&mut world), ["", "newer"]);
+        assert!(!decide_on(&mut world, "pin", Node::keep_orphan), "the edit is gone");
+        assert!(decide_on(&mut world, "secret", Node::discard_orphan));
+        assert!(decide_on(&mut world, "pin", Node::keep_orphan));
+        assert_eq!(shown(&mut world), ["text", "newer"]);
+    }
+}
+
+#[test]
+fn keeping_a_batch_ends_no_kept_orphan_of_another_phone_unasked() {
+    let mut world = with_values(&[("secret", b"text")]);
+    world.put(THIRD, "secret", b"hers");
+    meet(&mut world, &[OWNER], &[THIRD]);
+    found_alone(&mut world);
+    decide(&mut world, Node::keep_orphan);
+    let batch = ["secret", "pin"].map(|key| KeyEdit::Put(key.into(), b"his".into()));
+    world.call(SECOND, |node| node.apply(&batch, &[])).unwrap();
+    meet(&mut world, &[OWNER], &[SECOND]);
+    copy(&mut world, OWNER).unwrap();
+    assert!(!decide_on(&mut world, "pin", Node::keep_orphan), "her value is gone");
+    assert_eq!(shown(&mut world), ["", "hers"]);
+}
+
+#[test]
+fn a_kept_note_leaves_a_film_to_its_rename_that_never_came() {
+    for (bytes_of_film, is_compacted) in itertools::iproduct!([100_000, 9], [false, true]) {
+        let film = bytes(1, bytes_of_film);
+        let mut world = with_values(&[("secret", &film)]);
+        let [pin, cover] = [("pin", film.clone()), ("cover", bytes(2, 100_000))]
+            .map(|(key, value)| KeyEdit::Put(key.into(), value));
+        let rename = [KeyEdit::Delete("secret".into()), pin, cover];
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+        world.call(SECOND, |node| node.apply(&rename, &[])).unwrap();
+        world.put(SECOND, "secret", b"note");
+        meet(&mut world, &[OWNER], &[SECOND]);
+        found_alone(&mut world);
+        assert_eq!(listed(&mut world), [("secret".into(), Some(4))]);
+        assert!(decide_on(&mut world, "secret", Node::keep_orphan));
+        if is_compacted {
+            (0..2).for_each(|_| compact(&mut world, &[OWNER]));
+            fetch_again(&mut world, OWNER);
+        }
+        assert!(world.settled(OWNER, "secret") == [&b"note"[..], &film]);
+        assert_eq!(listed(&mut world), []);
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(false);
+        add(&mut world, SECOND);
+        assert_eq!(world.settled(OWNER, "secret"), [b"note"]);
+        assert!(world.settled(OWNER, "pin") == [film]);
+    }
+}
+
+#[test]
+fn the_orphans_of_a_wide_batch_take_little_room_and_are_kept_together() {
+    let mut world = with_values(&[]);
+    let keys = Vec::from_iter((0..256).map(|it| it.to_string()));
+    let puts = Vec::from_iter(keys.iter().map(|it| KeyEdit::Put(it.as_str().into(), b"v".into())));
+    world.call(SECOND, |node| node.apply(&puts, &[])).unwrap();
     meet(&mut world, &[OWNER], &[SECOND]);
     found_alone(&mut world);
-    assert_eq!(listed(&mut world), [("secret".into(), Some(4))]);
-    assert!(!decide_on(&mut world, "secret", Node::keep_orphan));
-    assert!(world.get(OWNER, "secret", Scope::Latest).unwrap() == [film]);
+    let taken_bytes = world.status(OWNER).bytes;
+    assert!(taken_bytes < 256 * 1024, "they take {taken_bytes} bytes");
+    assert!(decide_on(&mut world, "0", Node::discard_orphan));
+    (0..2).for_each(|_| compact(&mut world, &[OWNER]));
+    abandon(&mut world, OWNER).unwrap();
+    succeed(&mut world);
+    let orphan = orphans(&mut world, OWNER).remove(0);
+    world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
+    assert_eq!(listed(&mut world), []);
+    let values = keys.iter().map(|it| world.get(OWNER, it, Scope::Latest).unwrap().len());
+    assert_eq!(values.sum::<usize>(), 255);
 }
 
 #[test]
@@ -424,6 +488,33 @@ fn a_joiner_makes_an_orphan_of_a_third_phones_edit_whatever_commits_it_has_misse
         assert_eq!(listed(&mut world), [("pin".into(), Some(3))]);
         abandon(&mut world, SECOND).unwrap();
     }
+}
+
+#[test]
+fn another_phones_pending_value_is_not_firm_though_a_note_follows_and_spares_it() {
+    let mut world = with_values(&[]);
+    let film = bytes(1, 100_000);
+    let save = world.put(THIRD, "secret", &film);
+    meet(&mut world, &GUARDIANS[..1], &[THIRD]);
+    // The base descends from what that guardian's closing names, and no other guardian gets either.
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    for guardian in GUARDIANS[..3].iter().cycle().take(20) {
+        if world.status(OWNER).epoch == Some(0) {
+            meet(&mut world, &[*guardian], &[OWNER]);
+        }
+    }
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    meet(&mut world, &GUARDIANS[..1], &[OWNER]);
+    assert_eq!(world.status(OWNER).epoch, Some(1));
+    let rename = [KeyEdit::Delete("secret".into()), KeyEdit::Put("pin".into(), film)];
+    world.call(THIRD, |node| node.apply(&rename, &[])).unwrap();
+    meet(&mut world, &[OWNER], &[THIRD]);
+    world.put(OWNER, "secret", b"note");
+    assert!(!world.acked(OWNER, save));
+    found_alone(&mut world);
+    assert!(world.settled(OWNER, "secret") == [b"note"], "it shows a value that is not firm");
+    assert_eq!(listed(&mut world), ["pin", "secret"].map(|it| (it.into(), Some(100_000))));
 }
 
 #[test]

@@ -9,8 +9,7 @@ use anyhow::{Context, Result, ensure};
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{Error, JournalId, Key, Node, SaveState, Scope, Version};
 
-use crate::hostile::check::HOT_CONTEXT;
-use crate::hostile::renames::is_new_name;
+use crate::hostile::renames::OldNames;
 use crate::hostile::truth;
 
 type Values = Vec<Vec<u8>>;
@@ -30,7 +29,11 @@ struct Compared {
 }
 
 /// Says whether the phone on `disk` could make one.
-pub(super) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> {
+pub(super) fn copies_all(
+    disk: &MemoryDisk,
+    journal: JournalId,
+    old_names: Option<&OldNames>,
+) -> Result<bool> {
     let tried = truth::read(disk, |node| {
         let (mut keys, status) = (read_former(node)?, node.status(journal)?);
         let before = (node.fact_ids(journal)?, status.epoch);
@@ -45,10 +48,11 @@ pub(super) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> 
         Some(tried) => tried.context("R20: a successor cannot be made")?,
     };
     // A rename's delete that a firm write has followed is no orphan, so only its new name tells of it.
-    let has_new_name = keys.iter().any(|(key, it)| is_new_name(key) && !it.orphans.is_empty());
+    let orphaned = keys.iter().filter(|(_, it)| !it.orphans.is_empty());
+    let renamed = BTreeSet::from_iter(orphaned.filter_map(|(key, _)| old_names?.get(key)));
     for (key, compared) in keys {
         compared
-            .check(has_pending, has_new_name && key.context == HOT_CONTEXT && !is_new_name(&key))
+            .check(has_pending, renamed.contains(&key))
             .with_context(|| format!("R20: a successor's {key:?} with {}", compared.lengths()))?;
     }
     ensure!(is_unchanged, "R20: making a successor has changed the former journal");

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::repeating::Repeated;
 use super::ties::Tie;
-use super::words::{Tied, UNKNOWN_NAME};
+use super::words::Tied;
 use crate::journal::Journal;
 use crate::node::Owner;
 use crate::node::owner::values::write::Lost;
@@ -30,19 +30,20 @@ impl Owner<'_> {
         if chosen.len() < tied.words.len() {
             let implied = self.implied(journal, &tied, &chosen)?;
             for (key, word) in tied.words.iter().filter(|it| !chosen.contains(it.0)) {
-                if !implied.contains(key) || self.has_unseen(journal, (key, &word.save), orphan)? {
+                if !implied.contains(key) || self.has_unseen(journal, (key, &word.save))? {
                     return Err(Error::Conflict);
                 }
             }
         }
-        // The value that it ends would have no name, if its new one has been discarded, is lost or never came.
+        // The value that it ends would have no name, if its new one has been discarded or is lost.
         for (key, bytes) in &tied.new_names {
-            if *bytes == UNKNOWN_NAME
-                || !(tied.words.contains_key(key)
-                    || self.has_arrived(journal, &tied, (key, *bytes))?)
-            {
+            if !(tied.words.contains_key(key) || self.has_arrived(journal, &tied, (key, *bytes))?) {
                 return Err(Error::Conflict);
             }
+        }
+        // So would one that it spares, on a device that reads no lists.
+        if tied.words.values().any(|it| !it.stranded.is_empty()) && !self.may_list(journal)? {
+            return Err(Error::Conflict);
         }
         let mut repeated = Repeated::default();
         // An app may have renamed a value by a put and a delete of their own.
@@ -103,34 +104,18 @@ impl Owner<'_> {
         Ok(implied)
     }
 
-    /// Whether repeating the word `save` beside `orphan` would end a value or an orphan of `key` that it had not ended.
-    fn has_unseen(
-        &mut self,
-        journal: &Journal,
-        (key, save): (&Key, &Head),
-        orphan: &Orphan,
-    ) -> Result<bool> {
-        if self.orphans_of(journal, key)?.iter().any(|it| it.device != orphan.device) {
+    /// Whether repeating the word `save` would end a value or an orphan of `key` that it did not know of.
+    fn has_unseen(&mut self, journal: &Journal, (key, save): (&Key, &Head)) -> Result<bool> {
+        if self.orphans_of(journal, key)?.iter().any(|it| it.save != *save) {
             return Ok(true);
         }
-        let mut own = self.newest(journal, key)?;
-        let mut values = self.current(journal, key, own.clone(), Scope::Latest)?.0;
-        values.retain(|it| it.bytes.is_some());
-        if self.ties_set_aside(journal, save)?.is_some() {
-            return Ok(values.iter().any(|it| it.copy_of().is_none()));
-        }
-        own.retain(|it| journal.seat_at(it.place) == save.log.seat);
-        for value in values.iter().filter(|it| journal.seat_at(it.place) != save.log.seat) {
-            if !self.is_ended(
-                journal,
-                key,
-                &own,
-                (&value.target(journal), &journal.root.settled),
-            )? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let known = match self.ties_set_aside(journal, save)? {
+            Some(ties) => ties.known,
+            None => self.known_to(journal, (key, save))?,
+        };
+        let newest = self.newest(journal, key)?;
+        let mut values = self.current(journal, key, newest, Scope::Latest)?.0.into_iter();
+        Ok(values.any(|it| it.bytes.is_some() && !it.names().any(|name| known.contains(&name))))
     }
 
     /// Whether a live write of `key` has the value of that length which the `tied` batches had put there.

@@ -10,4 +10,4 @@ mod keeping;
 mod repeating;
 mod reseated;
 pub(in crate::node::owner) mod ties;
-mod words;
+pub(in crate::node::owner) mod words;

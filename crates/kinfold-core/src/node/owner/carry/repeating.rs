@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::ties::{Group, Tie};
-use super::words::{Tied, Word};
+use super::ties::{Group, Small, Tie};
+use super::words::{Stranded, Tied, Word};
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
+use crate::node::env::stretches::Spare;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::read::gone;
 use crate::node::owner::values::write::Lost;
 use crate::node::owner::values::write::batch::{Chunks, Making, Part};
-use crate::{Error, Head, Key, Lane, Result};
+use crate::{Error, Head, Key, Lane, Result, Scope};
 
 /// What has come of some tied words.
 #[derive(Default)]
@@ -32,7 +33,7 @@ impl Owner<'_> {
     ) -> Result<Repeated> {
         let (mut repeated, all) = (Repeated::default(), Group::joined(&tied.groups));
         if tied.words.values().any(|it| it.vacates) && all.ties.is_disjoint(left) {
-            match self.repeat_group(journal, (tied, &all), lost, Lane::Main) {
+            match self.repeat_group(journal, (tied, &all), lost, (Lane::Main, Small::Whole)) {
                 Err(Error::Invalid(_) | Error::Refused(_)) => {}
                 done => return done.map(|(saves, _)| Repeated { saves, ..repeated }),
             }
@@ -43,7 +44,11 @@ impl Owner<'_> {
             let lane = needed.chain([Some(Lane::Main)]).collect::<Option<Vec<_>>>();
             let lane =
                 lane.and_then(|it| it.into_iter().max()).filter(|_| group.ties.is_disjoint(left));
-            match lane.map(|lane| self.repeat_group(journal, (tied, group), lost, lane)) {
+            let mut repeat = |shape| self.repeat_group(journal, (tied, group), lost, shape);
+            match lane.map(|lane| match repeat((lane, Small::Whole)) {
+                Err(Error::Invalid(_)) => repeat((lane, Small::Chunked)),
+                done => done,
+            }) {
                 Some(Ok((saves, lane))) => {
                     repeated.saves.extend(saves);
                     lanes.extend(group.ties.iter().map(|it| (it, lane)));
@@ -67,7 +72,7 @@ impl Owner<'_> {
         journal: &mut Journal,
         (tied, group): (&Tied, &Group<Tie<Key>>),
         lost: Lost,
-        mut lane: Lane,
+        (mut lane, small): (Lane, Small),
     ) -> Result<(BTreeMap<Key, Head>, Lane)> {
         let (seat, mut words) = (self.writer(journal)?.number, Vec::new());
         for key in group.words() {
@@ -83,14 +88,17 @@ impl Owner<'_> {
             }
         }
         let mut parts = Vec::new();
-        for &(key, &Word { save, vacates }, ref plain) in &words {
+        for &(key, &Word { save, vacates, ref stranded }, ref plain) in &words {
             let (value, kept) = Mutation::decode(plain).ok_or_else(gone)?.into_kept();
-            let (value, before) = match value {
-                Value::Deleted => (None, None),
-                Value::Whole(whole) => (Some(whole), None),
-                Value::Chunks { bytes, .. } => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
+            let (value, before) = match (value.bytes(), value) {
+                (Some(bytes), Value::Whole(whole)) if !small.is_chunked(bytes) => {
+                    (Some(whole), None)
+                }
+                (Some(bytes), _) => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
+                (None, _) => (None, None),
             };
-            parts.push(Part { key, value, before, lost, vacates, kept });
+            let spares = self.spares_for(journal, key, stranded)?;
+            parts.push(Part { key, value, before, lost, vacates, spares, kept });
         }
         parts.sort_by_key(|it| it.value.is_none());
         let saves = match &words[..] {
@@ -104,6 +112,26 @@ impl Owner<'_> {
         };
         let lane = saves.iter().map(|it| it.log.lane).fold(lane, Lane::max);
         Ok((parts.iter().map(|it| it.key.clone()).zip(saves).collect(), lane))
+    }
+
+    /// What the next write of `key` needs so that the `stranded` values stay, and their twins too (R20).
+    fn spares_for(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        stranded: &[Stranded],
+    ) -> Result<Vec<Spare>> {
+        if stranded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let newest = self.newest(journal, key)?;
+        let last = self.last_writes(journal, key, newest, Scope::Latest)?.0;
+        let spares = self.standing(journal, key, last, &journal.root.settled)?.0.into_iter();
+        let spares = spares.filter_map(|value| {
+            let (_, batch) = stranded.iter().find(|it| value.names().any(|name| name == it.0))?;
+            Some(Spare { value: value.head(journal), batch: *batch })
+        });
+        Ok(spares.collect())
     }
 
     /// Makes the put or delete of `key` at `place` again, as a new save.

@@ -7,10 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::journal::Journal;
+use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
 use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::writes::Write;
 use crate::{Head, Key, Result};
+
+/// More than a write takes to name one chunk.
+const NAMING_BYTES: u64 = 32;
 
 /// A word, or a batch by its last write.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +28,20 @@ pub(in crate::node::owner) struct Group<N> {
     pub ties: BTreeSet<N>,
     /// What they need of earlier groups.
     pub needed: BTreeSet<N>,
+}
+
+/// How the values of a group cross that are no longer than a chunk.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::node::owner) enum Small {
+    Whole,
+    /// No run holds them all. So each goes ahead as a chunk, like a large value, and the run only names it.
+    Chunked,
+}
+
+impl Small {
+    pub fn is_chunked(self, bytes: u64) -> bool {
+        bytes > if self == Self::Whole { CHUNK_BYTES as u64 } else { NAMING_BYTES }
+    }
 }
 
 /// A tie whose needs are being followed.

@@ -1,12 +1,13 @@
 //! What the orphans of one seat need, if they are to be made again (R5, R11).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::ties::{Group, Tie, groups};
 use crate::journal::Journal;
 use crate::limits::BATCH_KEYS_MAX;
 use crate::node::Owner;
+use crate::node::owner::successor::origin::SaveId;
 use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::{Head, Key, Result, Scope};
@@ -14,14 +15,16 @@ use crate::{Head, Key, Result, Scope};
 /// A key with more unsettled writes in one branch is read only once.
 const BUSY_WRITES_MIN: usize = 16;
 
-/// No value has this length. It marks one that has moved by a batch which never came, so its new name is unknown.
-pub(super) const UNKNOWN_NAME: u64 = u64::MAX;
+/// The name of a value that has moved by a batch which never came, and that batch.
+pub(in crate::node::owner) type Stranded = (SaveId, Head);
 
 /// A key's last word.
 pub(in crate::node::owner) struct Word {
     pub save: Head,
     /// Whether it ends a value that has moved.
     pub vacates: bool,
+    /// The values that it must go on sparing, since they have no other name here.
+    pub stranded: Vec<Stranded>,
 }
 
 /// A word with all that it needs.
@@ -101,7 +104,8 @@ impl Owner<'_> {
         search: &mut Search,
     ) -> Result<Vec<Tie<Key>>> {
         if let Some(ties) = self.ties_set_aside(journal, &save)? {
-            search.tied.words.insert(key.clone(), Word { save, vacates: ties.vacates });
+            let word = Word { save, vacates: ties.vacates, stranded: ties.stranded.clone() };
+            search.tied.words.insert(key.clone(), word);
             search.tied.new_names.extend(ties.new_names.iter().cloned());
             return Ok(self.keys_of(journal, &ties)?.into_iter().map(Tie::Word).collect());
         }
@@ -116,34 +120,44 @@ impl Owner<'_> {
                 writes.extend(movers);
             }
         }
-        let is_stranded = writes.len() == 1 && self.spares_for_absent_batch(journal, key, &save)?;
-        search.tied.new_names.extend(is_stranded.then(|| (key.clone(), UNKNOWN_NAME)));
-        search
-            .tied
-            .words
-            .insert(key.clone(), Word { save, vacates: is_stranded || writes.len() > 1 });
+        let stranded = self.stranded_by(journal, key, &save)?;
+        let vacates = !stranded.is_empty() || writes.len() > 1;
+        search.tied.words.insert(key.clone(), Word { save, vacates, stranded });
         self.batches_of(journal, &writes)
     }
 
-    /// Whether `save` leaves a value that still stands to a batch which this device does not hold.
-    fn spares_for_absent_batch(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        save: &Head,
-    ) -> Result<bool> {
-        let newest = self.newest(journal, key)?;
+    /// The values that still stand, and that `save` leaves to a batch which this device does not hold.
+    fn stranded_by(&mut self, journal: &Journal, key: &Key, save: &Head) -> Result<Vec<Stranded>> {
+        let (newest, mut stranded) = (self.newest(journal, key)?, Vec::new());
         for spare in newest.iter().filter(|it| it.fact == save.fact).flat_map(Write::spares) {
-            if journal.find(&mut self.env.rows, &spare.batch)?.is_none()
-                && self
-                    .values_without(journal, key, save.log.seat)?
-                    .iter()
-                    .any(|it| it.fact == spare.value.fact)
-            {
-                return Ok(true);
+            if journal.find(&mut self.env.rows, &spare.batch)?.is_none() {
+                let values = self.values_without(journal, key, save.log.seat)?;
+                let value = values.iter().find(|it| it.fact == spare.value.fact);
+                stranded
+                    .extend(value.into_iter().flat_map(Write::names).map(|it| (it, spare.batch)));
             }
         }
-        Ok(false)
+        Ok(stranded)
+    }
+
+    /// The names of the values of `key` that its word `save` knew of, and so may end.
+    pub(in crate::node::owner) fn known_to(
+        &mut self,
+        journal: &Journal,
+        (key, save): (&Key, &Head),
+    ) -> Result<BTreeSet<SaveId>> {
+        let is_own = |write: &Write| journal.seat_at(write.place) == save.log.seat;
+        let own = Vec::from_iter(self.newest(journal, key)?.into_iter().filter(is_own));
+        // The index lacks a parked write.
+        let is_parked = journal.find(&mut self.env.rows, save)?.is_none();
+        let mut known = BTreeSet::new();
+        for value in self.values_without(journal, key, save.log.seat)? {
+            let view = (&value.target(journal), &journal.root.settled);
+            if (is_parked && is_own(&value)) || self.is_ended(journal, key, &own, view)? {
+                known.extend(value.names());
+            }
+        }
+        Ok(known)
     }
 
     fn needs_of_batch(

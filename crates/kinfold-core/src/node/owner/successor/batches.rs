@@ -17,7 +17,7 @@ use super::{Copying, latest};
 use crate::limits::{
     BATCH_KEYS_MAX, CHUNK_BYTES, COPIED_VALUES_MAX, RUN_BYTES_FULL, VALUE_BYTES_MAX,
 };
-use crate::node::owner::carry::ties::{self, Tie};
+use crate::node::owner::carry::ties::{self, Small, Tie};
 use crate::node::owner::values::writes::Write;
 use crate::{Head, Key, Result};
 
@@ -71,7 +71,7 @@ impl Copying<'_, '_> {
         let vacates = all.words().any(|(key, _)| self.pass.batches.outlines[key].vacates());
         if vacates
             && all.words().count() <= BATCH_KEYS_MAX
-            && let Some(facts) = self.write_group(&all)?
+            && let Some(facts) = self.write_group(&all, Small::Whole)?
         {
             groups.clear();
             self.note_crossed(all.ties.clone(), Some(facts));
@@ -89,7 +89,7 @@ impl Copying<'_, '_> {
     pub(super) fn step_batches(&mut self) -> Result<bool> {
         let Some(mut turn) = self.pass.batches.turn.take() else { return Ok(false) };
         if let Some(group) = turn.groups.pop() {
-            let facts = self.write_group(&group)?;
+            let facts = self.write_group(&group, Small::Chunked)?;
             self.note_crossed(group.ties, facts);
             self.pass.batches.turn = Some(turn);
             return Ok(true);
@@ -202,7 +202,8 @@ impl Copying<'_, '_> {
     }
 
     /// Writes the run of `group`, and returns the facts that make it safe. There are none if it must be parted.
-    fn write_group(&mut self, group: &Group) -> Result<Option<Vec<Head>>> {
+    /// Its small values go as `if_full` says, if no run holds them.
+    fn write_group(&mut self, group: &Group, if_full: Small) -> Result<Option<Vec<Head>>> {
         let (mut entries, mut behind) = (BTreeMap::<Key, Entry>::new(), Vec::new());
         for tie in group.needed.iter().chain(&group.ties) {
             let is_whole = match (self.pass.batches.crossed.get(tie), tie) {
@@ -220,8 +221,11 @@ impl Copying<'_, '_> {
             return Ok(Some(behind));
         }
         let is_one_batch = group.ties.len() - group.words().count() < 2;
+        if !fit_one_run(&entries, is_one_batch) {
+            entries.values_mut().flat_map(|it| &mut it.value).for_each(|it| it.small = if_full);
+        }
         let stream = self.stream_for(&entries, &behind)?;
-        let Some(stream) = stream.filter(|_| is_one_batch || fit_one_run(&entries)) else {
+        let Some(stream) = stream.filter(|_| fit_one_run(&entries, is_one_batch)) else {
             return Ok(None);
         };
         let last = self.write_together(stream, &entries, &behind)?;
@@ -295,13 +299,17 @@ impl Outline {
     }
 }
 
-fn fit_one_run(entries: &BTreeMap<Key, Entry>) -> bool {
+/// The writes of one batch have been in one run before, but its small values may have been chunks then.
+fn fit_one_run(entries: &BTreeMap<Key, Entry>, is_one_batch: bool) -> bool {
     let (mut bytes, mut run_bytes) = (0, 0);
-    for (key, entry) in entries {
-        let value_bytes = entry.value.as_ref().map_or(0, |it| it.version.bytes);
-        bytes += value_bytes;
-        run_bytes += (key.context.len() + key.name.len()) as u64 + WRITE_BYTES_MAX;
-        run_bytes += if value_bytes > CHUNK_BYTES as u64 { 0 } else { value_bytes };
+    for (key, Entry { value, .. }) in entries {
+        let whole = value.as_ref().filter(|it| !it.small.is_chunked(it.version.bytes));
+        run_bytes += whole.map_or(0, |it| it.version.bytes);
+        run_bytes += (key.context.len() + key.name.len()) as u64;
+        if !is_one_batch {
+            bytes += value.as_ref().map_or(0, |it| it.version.bytes);
+            run_bytes += WRITE_BYTES_MAX;
+        }
     }
     // Any run may pass its bound by one fact.
     bytes <= VALUE_BYTES_MAX && run_bytes <= (RUN_BYTES_FULL + CHUNK_BYTES) as u64

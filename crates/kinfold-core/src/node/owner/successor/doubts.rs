@@ -402,10 +402,13 @@ impl Owner<'_> {
     }
 
     fn note_of(&mut self, journal: &Journal, name: &str) -> Result<Option<Version>> {
-        // A delete that is not firm may have hidden it.
-        let key = Key::new(NOTES, name);
-        let newest = self.newest(journal, &key)?;
-        Ok(self.reduce(journal, &key, newest, Scope::History, 1)?.pop())
+        self.last_saved(journal, &Key::new(NOTES, name))
+    }
+
+    /// The value of a `key` that tells of an orphan. A delete that is not firm may have hidden it.
+    pub(super) fn last_saved(&mut self, journal: &Journal, key: &Key) -> Result<Option<Version>> {
+        let newest = self.newest(journal, key)?;
+        Ok(self.reduce(journal, key, newest, Scope::History, 1)?.pop())
     }
 
     fn doubt(&mut self, journal: &Journal, name: &str) -> Result<Option<Doubt>> {

@@ -15,7 +15,7 @@ use super::kept::Kept;
 use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::node::env::stretches::Stretch;
+use crate::node::env::stretches::{Spare, Stretch};
 use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, hashes_in, visit_older};
@@ -274,13 +274,13 @@ impl Owner<'_> {
 
     /// Adds to the `plain` text of a save the former one that it has `kept`, and the originals of the copies that it
     /// replaces without descending from them. It may count where those never do, and only they tell of their twins.
-    /// It follows the `dismissed`.
+    /// It follows the `dismissed`, and leaves out what a kept one `spares`.
     pub(in crate::node::owner) fn end_dismissed_copies(
         &mut self,
         journal: &Journal,
         key: &Key,
         dismissed: Option<&Dismissed>,
-        kept: Option<Kept>,
+        (kept, spares): (Option<Kept>, &[Spare]),
         plain: &mut Vec<u8>,
     ) -> Result<()> {
         let seat = self.env.device(journal).map(|it| it.number);
@@ -294,6 +294,7 @@ impl Owner<'_> {
         {
             let (shown, orphans) = self.current(journal, key, newest, Scope::Latest)?;
             let copies = shown.iter().chain(&orphans).filter(|it| is_at_risk(it.place));
+            let copies = copies.filter(|it| spares.iter().all(|spare| spare.value.fact != it.fact));
             ends.extend(copies.flat_map(Write::originals));
         }
         let list = dismissed.map_or(&[][..], Vec::as_slice);

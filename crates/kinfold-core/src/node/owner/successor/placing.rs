@@ -436,5 +436,5 @@ fn chunks_of(value: &Source) -> std::ops::Range<u64> {
 }
 
 fn lane_of(value: &Source) -> Lane {
-    if value.version.bytes > CHUNK_BYTES as u64 { Lane::Bulk } else { Lane::Main }
+    if value.small.is_chunked(value.version.bytes) { Lane::Bulk } else { Lane::Main }
 }

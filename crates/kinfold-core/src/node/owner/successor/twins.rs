@@ -41,6 +41,7 @@ impl Owner<'_> {
         }
         if claimed_by(journal, &mut self.env.rows)?.is_some() {
             if_readable(self.free_leftovers(journal, survey))?;
+            if_readable(self.free_tied_keys(journal))?;
         }
         self.tally_strays(journal, survey)
     }

@@ -13,7 +13,7 @@ use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
 use crate::node::Owner;
 use crate::rows::Table;
-use crate::{Event, FactId, Key, Lane, Result};
+use crate::{Event, FactId, Key, Lane, Result, Scope};
 
 /// The writes of facts that were opened and are not in the index yet. If it is lost, those facts
 /// are opened again.
@@ -186,7 +186,8 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
-                    indexing.has_parted_batch |= is_parted(&write, first, run);
+                    indexing.has_parted_batch |= is_parted(&write, first, run)
+                        || self.has_missed_move(journal, (context, name), &write)?;
                     indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -207,6 +208,34 @@ impl Owner<'_> {
             self.merge_writes(journal, indexing)?;
         }
         Ok(true)
+    }
+
+    /// Whether `write` tells of a move that has come without its body, and may have taken a value which shows here.
+    fn has_missed_move(
+        &mut self,
+        journal: &Journal,
+        (context, name): (&str, &str),
+        write: &Write,
+    ) -> Result<bool> {
+        for (log, seq) in write.earlier_moves().filter(|_| journal.releases_left() > 0) {
+            let mut is_dropped = false;
+            for (tip, _) in journal.branches().filter(|(_, it)| it.tip.log == log) {
+                if let Some(place) = journal.below(tip, seq) {
+                    let body = journal.body(&mut self.env.rows, place)?;
+                    is_dropped |= matches!(body, FactBody::Dropped(_));
+                }
+            }
+            if is_dropped {
+                let key = Key::new(context, name);
+                let newest = self.newest(journal, &key)?;
+                let is_later = |it: &Write| it.earlier_moves().any(|it| it.0 == log && it.1 >= seq);
+                let (current, _) = self.current(journal, &key, newest, Scope::Latest)?;
+                if current.iter().any(|it| it.bytes.is_some() && !is_later(it)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
