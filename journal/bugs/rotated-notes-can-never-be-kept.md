@@ -6,11 +6,11 @@
 
 **Cause.** Renames that each take the name which the last has freed are one group, and a run holds only so many bytes of small values. A successor parted such a group.
 
-**Fix.** If no run holds them, the small values go ahead as one chunk each, like large ones, and the run only names them. Readers of every release take that. A new seat, a kept orphan and a successor all do so.
+**Fix.** If no run holds them, the small values go ahead as one chunk each, like large ones, and the run only names them. By its code, 0.9.0 reads that too. A new seat, a kept orphan and a successor all do so.
 
 Parting the group with the puts first was rejected: it acknowledges half a rename, and a swap has no put to come first. Repeating each batch in turn would upload replaced values, which may be a thief's.
 
-**Tests.** `renames_of_more_small_values_than_a_run_holds_cross_whole`, and the case of this name.
+**Tests.** `renames_of_more_small_values_than_a_run_holds_cross_whole`, `renames_of_more_small_values_than_a_run_holds_are_copied_whole`, and the case of this name.
 
 **Cost.** Such a group waits for an unmetered link. A successor that a device of 1f96463d makes would copy it as one overlong run, as that release does with any batches that are tied.
 Hundreds of keys can still fill a run with their names alone.

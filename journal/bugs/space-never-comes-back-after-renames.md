@@ -12,3 +12,8 @@ Say that a replaced note spares a value for a pending rename. The compaction nam
 **Test.** `a_compaction_goes_on_though_a_note_that_it_names_comes_to_hide_a_renamed_value`.
 
 **Cost.** A check reads the other waiting compactions, but only in this case.
+
+**Measured.** Before the fix, at least 22 of about 1,000 checks in `renames` seeds failed. After it, 2 of 867 did in seeds 99000000 to 99000199, and no seed was stuck.
+
+**Left.** Those two are of one compaction, which named a write that the checking devices still needed. That is not traced.
+Seed 99000019 ends with a guardian that keeps sending runs to a full mailbox which is being refilled. Its history changed with these fixes, and that is not traced either.

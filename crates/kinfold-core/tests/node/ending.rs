@@ -391,6 +391,28 @@ fn so_does_one_that_has_none_of_it_and_a_later_note_under_the_old_name() {
 }
 
 #[test]
+fn a_sleeper_has_a_name_for_a_photo_whose_rename_comes_without_bodies_after_the_note() {
+    let mut world = with_a_shared(&large("photo"));
+    set_guardians_metered(&mut world, false);
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    world.put(OWNER, "old", b"note");
+    world.put(OWNER, "new", &bytes(1, 2_000_000));
+    compact_alone(&mut world, OWNER);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    set_metered(&mut world, LAPTOP, false);
+    world.only(&[LAPTOP, GUARDIANS[0]]);
+    let count = |world: &mut World, key: &str| {
+        world.call(LAPTOP, |node| node.get(&key.into(), Scope::Settled)).map(|it| it.len())
+    };
+    while count(&mut world, "new") != Ok(1) {
+        world.run_frames(1);
+        let counts = ["old", "new"].map(|key| count(&mut world, key));
+        assert_ne!(counts, [Ok(1), Ok(0)], "the photo has no name");
+    }
+}
+
+#[test]
 fn a_sleeper_reads_on_if_no_value_that_it_had_was_renamed_while_it_slept() {
     for is_seen in [false, true] {
         let mut world = family();

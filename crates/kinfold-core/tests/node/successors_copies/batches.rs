@@ -526,3 +526,23 @@ fn a_pending_film_that_another_joiner_has_renamed_stays_away_from_its_note() {
     assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
     assert_eq!(world.settled(OWNER, "film"), [b"note"]);
 }
+
+#[test]
+fn renames_of_more_small_values_than_a_run_holds_are_copied_whole() {
+    let (mut world, page) = (World::new(0), |n: usize| bytes(n as u8, 60_000));
+    let name = |n: usize| n.to_string();
+    (0..4).for_each(|n| _ = world.put(OWNER, &name(n), &page(n)));
+    meet(&mut world, &ROSTER, &[]);
+    for n in (0..4).rev() {
+        let put = KeyEdit::Put(name(n + 1).as_str().into(), page(n));
+        apply(&mut world, &[KeyEdit::Delete(name(n).as_str().into()), put]);
+    }
+    succeed(&mut world);
+    join_with_metered_guardians(&mut world);
+    for (first, none) in [(0, 4), (1, 0)] {
+        assert!((0..4).all(|n| world.settled(OWNER, &name(first + n)) == [page(n)]));
+        assert!(world.settled(OWNER, &name(none)).is_empty());
+        set_metered(&mut world, false);
+        wake(&mut world, &[SECOND, OWNER]);
+    }
+}

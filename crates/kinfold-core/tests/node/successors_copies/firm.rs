@@ -444,6 +444,40 @@ fn a_kept_note_leaves_a_film_to_its_rename_that_never_came() {
 }
 
 #[test]
+fn so_does_a_kept_delete_or_batch_also_if_the_film_is_another_phones_pending_copy() {
+    let stories: [fn(&mut World); 2] = [
+        |world| delete(world, SECOND, "secret"),
+        |world| {
+            let batch = [KeyEdit::Delete("secret".into()), KeyEdit::Put("tea".into(), b"1".into())];
+            world.call(SECOND, |node| node.apply(&batch, &[])).unwrap();
+        },
+    ];
+    for (story, keeper) in itertools::iproduct!(stories, [OWNER, THIRD]) {
+        let film = bytes(1, 100_000);
+        let mut world = with_values(&[("secret", &film)]);
+        let rename = [KeyEdit::Delete("secret".into()), KeyEdit::Put("pin".into(), film.clone())];
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+        world.call(SECOND, |node| node.apply(&rename, &[])).unwrap();
+        world.put(SECOND, "secret", b"note");
+        story(&mut world);
+        meet(&mut world, &[OWNER], &[SECOND]);
+        succeed(&mut world);
+        NEXT.iter().for_each(|it| world.peers[*it].node.as_mut().unwrap().set_metered(true));
+        let devices = world.enlist(OWNER, Role::Device, &[THIRD]);
+        let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
+        let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+        world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
+        (0..2).for_each(|_| meet(&mut world, &NEXT, &[OWNER, THIRD]));
+        let orphan = world.call(keeper, |it| it.last_orphan(&"secret".into())).unwrap().unwrap();
+        world.call(keeper, |node| node.keep_orphan(&orphan)).unwrap();
+        NEXT.iter().for_each(|it| world.peers[*it].node.as_mut().unwrap().set_metered(false));
+        wake(&mut world, &[keeper, OWNER, THIRD, OWNER]);
+        assert!(world.settled(OWNER, "secret") == [film], "the film has no name");
+        assert_eq!(listed(&mut world), []);
+    }
+}
+
+#[test]
 fn the_orphans_of_a_wide_batch_take_little_room_and_are_kept_together() {
     let mut world = with_values(&[]);
     let keys = Vec::from_iter((0..256).map(|it| it.to_string()));
