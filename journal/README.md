@@ -167,6 +167,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A relay's threads](relay-threads.md)
 - [A returning guardian in the relay's own process](a-returning-guardian.md)
 - [A relay whose mailboxes are old](old-mailboxes.md), and [why its profile is flat](a-flat-profile.md)
+- [What a save costs a relay of a cell](cost-of-a-save-on-a-cell.md)
 - [Cheaper signatures and handshakes](cheaper-signatures.md)
 - [What an idle link costs, and how many a relay takes](idle-links.md)
 - [Devices share no challenge, but their proofs share a signature](one-challenge-a-day.md)

@@ -161,7 +161,10 @@ pub fn has_broken(rows: &[Row]) -> bool {
 pub fn print_ceiling(rows: &[Row]) {
     let quick = rows.windows(CEILING_S).filter(|it| it.iter().all(Row::is_quick));
     let best = quick.max_by_key(|it| it.iter().map(|row| row.tick.saves).sum::<usize>());
-    print_means(best.unwrap_or_default());
+    match best {
+        Some(best) => print_means(best),
+        None => print!("saves/s=none foreign_cores={:.1}", mean(rows, |it| it.used.foreign_s)),
+    }
     print!(" reached={}", has_broken(rows));
     print_lag(rows);
 }
