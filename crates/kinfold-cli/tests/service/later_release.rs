@@ -41,7 +41,7 @@ pub struct Upgrade<'a> {
 pub enum Novelty {
     /// A kind of message, after each frame.
     Message,
-    /// A kind of goods, for the saves of this journal.
+    /// A kind of goods, for the saves of this journal. Its trunks end, since they would carry those saves in today's kind.
     Goods(JournalId),
 }
 
@@ -103,26 +103,30 @@ async fn translate(
         let is_of_twins = *is_of_twins.get_or_insert(frame.starts_with(&TWINS_GREETING));
         let Release { novelty, first } = *release.lock().unwrap();
         frames += 1;
-        match novelty.filter(|_| is_of_twins && frames > 2 && dialler < first) {
-            None => frame,
-            Some(Novelty::Message) => [&frame[..], &[0x7f]].concat(),
-            Some(Novelty::Goods(id)) => with_new_goods(&frame, id).unwrap(),
+        match novelty.filter(|_| dialler < first) {
+            Some(Novelty::Goods(_)) if !is_of_twins => None,
+            Some(Novelty::Goods(id)) if frames > 2 => Some(with_new_goods(&frame, id).unwrap()),
+            Some(Novelty::Message) if is_of_twins && frames > 2 => {
+                Some([&frame[..], &[0x7f]].concat())
+            }
+            _ => Some(frame),
         }
     };
-    tokio::try_join!(pass(from_dialler, to_relay, |it| it), pass(from_relay, to_dialler, change))
+    tokio::try_join!(pass(from_dialler, to_relay, Some), pass(from_relay, to_dialler, change))
         .map(drop)
 }
 
 async fn pass(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
-    mut change: impl FnMut(Vec<u8>) -> Vec<u8>,
+    mut change: impl FnMut(Vec<u8>) -> Option<Vec<u8>>,
 ) -> io::Result<()> {
     loop {
         let Header { kind, bytes } = Header::read(&mut from, TWIN_FRAME_BYTES_MAX).await?;
         let mut body = vec![0; bytes];
         from.read_exact(&mut body).await?;
-        let body = if kind == Kind::Frame { change(body) } else { body };
+        let body = if kind == Kind::Frame { change(body) } else { Some(body) };
+        let body = body.ok_or(io::ErrorKind::ConnectionAborted)?;
         to.write_all(&[Header { kind, bytes: body.len() }.encode(), body].concat()).await?;
         to.flush().await?;
     }

@@ -4,11 +4,11 @@
 //! takes none, and sends elsewhere the phones that it keeps waiting, if a twin takes them. So while all three are late,
 //! nobody moves. No answer rests on any of this. journal/who-serves.md has the reasons.
 
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::Mutex;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CELL_WAIT_MS, Forwarder, Mailboxes, lock};
+use super::{CELL_WAIT_MS, Mailboxes, lock};
 use crate::limits::SHED_JOURNALS_PER_S_MAX;
 use crate::{PeerKey, Time};
 
@@ -26,11 +26,7 @@ const BEATS_PER_S: u64 = 8;
 pub(super) struct Share(u8);
 
 #[derive(Default)]
-pub(super) struct Lateness {
-    record: Mutex<Record>,
-    /// It hears the twins' shares, and tells this relay's.
-    pub forwarder: OnceLock<Weak<Forwarder>>,
-}
+pub(super) struct Lateness(Mutex<Record>);
 
 #[derive(Default)]
 struct Record {
@@ -81,7 +77,7 @@ impl Mailboxes {
 
     /// Says that a question has waited long, since `began_ms`, or has just been refused for the load.
     pub(super) fn note_strain(&self, began_ms: u64, now: Time) {
-        let (mut record, now_ms) = (lock(&self.lateness.record), now.monotonic_ms);
+        let (mut record, now_ms) = (lock(&self.lateness.0), now.monotonic_ms);
         let before = record.share(now_ms);
         record.note((began_ms, now_ms));
         if record.share(now_ms) < before {
@@ -96,12 +92,12 @@ impl Mailboxes {
         if sync_ms >= LONG_MS {
             self.note_strain(now.monotonic_ms - sync_ms, now);
         }
-        lock(&self.lateness.record).share(now.monotonic_ms)
+        lock(&self.lateness.0).share(now.monotonic_ms)
     }
 
     /// Whether to send elsewhere a phone that it keeps waiting. That will ask about all its `journals` again.
     pub(super) fn sheds(&self, phone: PeerKey, journals: usize, now: Time) -> bool {
-        let record = || lock(&self.lateness.record);
+        let record = || lock(&self.lateness.0);
         let may = self.share(now) == Share::NONE
             && { record().room_to_shed(now.monotonic_ms).is_some() }
             && self.twins_share(now).is_some_and(|share| share.has(phone));
@@ -120,9 +116,5 @@ impl Mailboxes {
     /// The larger of its twins' shares, unless neither is known to serve.
     fn twins_share(&self, now: Time) -> Option<Share> {
         self.forwarder()?.twins_share(now)
-    }
-
-    fn forwarder(&self) -> Option<Arc<Forwarder>> {
-        self.lateness.forwarder.get()?.upgrade()
     }
 }

@@ -45,7 +45,7 @@ mod visit;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use self::alone::Alone;
 pub use self::bans::{BanNumber, BanOrder, TakenOrder};
@@ -122,6 +122,8 @@ pub struct Mailboxes {
     timekeeper: OnceLock<quorum_waits::Timekeeper>,
     is_leaving: AtomicBool,
     lateness: lateness::Lateness,
+    /// It hears how the twins are doing, and tells them of this relay.
+    forwarder: OnceLock<Weak<Forwarder>>,
     /// With the journals that were in it when these mailboxes were opened, and until when.
     quarantine: OnceLock<(Arc<Quarantine>, BTreeMap<JournalId, u64>)>,
 }
@@ -196,6 +198,7 @@ impl Mailboxes {
             timekeeper: OnceLock::new(),
             is_leaving: false.into(),
             lateness: Default::default(),
+            forwarder: OnceLock::new(),
             quarantine: OnceLock::new(),
         }
     }
@@ -219,6 +222,7 @@ impl Mailboxes {
         for id in deserted {
             self.locked(id, Mailbox::drop_ended_links);
         }
+        self.forwarder().inspect(|forwarder| forwarder.tend(now));
         self.tend_twins(now)?;
         if self.is_cut_off(now) {
             lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
@@ -290,6 +294,10 @@ impl Mailboxes {
     /// Whether no other relay serves these mailboxes.
     fn is_alone(&self) -> bool {
         self.twins.is_none()
+    }
+
+    fn forwarder(&self) -> Option<Arc<Forwarder>> {
+        self.forwarder.get()?.upgrade()
     }
 
     fn is_leaving(&self) -> bool {

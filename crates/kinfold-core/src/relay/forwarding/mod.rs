@@ -60,7 +60,7 @@ pub struct Forwarder {
     fronts: Mutex<Visits>,
     /// By the own key of the relay at their far end.
     trunks: Mutex<BTreeMap<PeerKey, Arc<trunk::Shared>>>,
-    /// The cells that had no relay for the last leg, each with when that was first so and last.
+    /// The cells that have lately had no relay, each with when that was first so and last.
     unserved: Mutex<BTreeMap<Cell, (u64, u64)>>,
     counts: Mutex<ForwardCounts>,
     /// Until the relay next plans its pushes.
@@ -155,7 +155,7 @@ impl Forwarder {
         let new =
             Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted };
         let new = Arc::new(new);
-        new.relay.lateness.forwarder.get_or_init(|| Arc::downgrade(&new));
+        new.relay.forwarder.get_or_init(|| Arc::downgrade(&new));
         new
     }
 
@@ -207,6 +207,13 @@ impl Forwarder {
             .into_iter()
             .filter(|cell| self.route(*cell, now).is_none())
             .collect()
+    }
+
+    /// Notes which cells are out of reach, though no phone may have asked for them.
+    pub(super) fn tend(&self, now: Time) {
+        let cells = self.unserved_cells(now);
+        lock(&self.unserved).retain(|cell, _| cells.contains(cell));
+        cells.into_iter().for_each(|cell| _ = self.note_unserved(cell, now));
     }
 
     /// Counts since it was made.
@@ -279,7 +286,7 @@ impl Forwarder {
         now: Time,
     ) -> Result<(Pipe, PeerKey), Unserved> {
         let holder =
-            self.route_of(dialler.peer, cell, now).ok_or_else(|| self.note_unserved(cell, now))?;
+            self.route_of(dialler.peer, cell, now).ok_or_else(|| self.why_unserved(cell, now))?;
         let mut counts = lock(&self.counts);
         *match (holder.key == self.own.key, holder.site == self.own.site) {
             (true, _) => &mut counts.own_legs,
@@ -307,17 +314,26 @@ impl Forwarder {
         near
     }
 
-    fn note_unserved(&self, cell: Cell, now: Time) -> Unserved {
+    /// Returns since when that has been so.
+    fn note_unserved(&self, cell: Cell, now: Time) -> u64 {
         let now_ms = now.monotonic_ms;
         let mut unserved = lock(&self.unserved);
         let (first_ms, last_ms) = unserved.entry(cell).or_insert((now_ms, now_ms));
-        // Phones that were sent elsewhere come back sooner than this, so a longer pause means that it has served.
+        // Tendings, and phones that were sent elsewhere, come sooner than this. So it has served meanwhile.
         if std::mem::replace(last_ms, now_ms) + 2 * LOST_AFTER_MS < now_ms {
             *first_ms = now_ms;
         }
-        let has_lasted = *first_ms + LOST_AFTER_MS <= now_ms;
-        drop(unserved);
-        match has_lasted && self.unserved_cells(now).len() < self.layout().busy_cells().len() {
+        *first_ms
+    }
+
+    /// A relay that misses its twins, or all other sites, may be the one that is cut off.
+    fn why_unserved(&self, cell: Cell, now: Time) -> Unserved {
+        let is_far = |it: &Post| it.site != self.own.site && self.reaches(it, now);
+        match self.note_unserved(cell, now) + LOST_AFTER_MS <= now.monotonic_ms
+            && self.own.cell != Some(cell)
+            && self.layout().relays().iter().any(is_far)
+            && self.unserved_cells(now).len() < self.layout().busy_cells().len()
+        {
             true => Unserved::Lost,
             false => Unserved::Here,
         }

@@ -261,6 +261,28 @@ fn a_lost_cell_holds_up_no_other() {
 }
 
 #[test]
+fn a_cell_counts_as_lost_though_no_phone_has_asked_for_it() {
+    let mut rig = Rig::new();
+    (3..6).for_each(|relay| drop(rig.trunks.remove(&relay)));
+    rig.forwarders[FRONT].relay.tend(rig.now).unwrap();
+    rig.now.monotonic_ms += LOST_AFTER_MS;
+    rig.say(&frame((Awaits::Now, 0, 256), &IDS.map(Message::For)));
+    assert_eq!(rig.hear()[0].1, format!("[For({:?}), Busy {{ retry_ms: 500 }}]", IDS[1]));
+}
+
+#[test]
+fn a_relay_that_reaches_only_its_own_site_calls_no_cell_lost() {
+    let mut rig = Rig::new();
+    (1..6).for_each(|relay| drop(rig.trunks.remove(&relay)));
+    for _ in 0..3 {
+        rig.redial();
+        rig.say(&frame((Awaits::Now, 0, 256), &[Message::For(IDS[1])]));
+        assert_eq!(rig.hear()[0].1, "[Elsewhere]");
+        rig.now.monotonic_ms += LOST_AFTER_MS;
+    }
+}
+
+#[test]
 fn a_visit_that_takes_nothing_stops_its_phone_and_no_other() {
     let mut rig = Rig::new();
     let large =

@@ -58,9 +58,6 @@ pub enum TwinEnd {
     /// The twin has long owed a reply.
     #[error("the twin does not reply")]
     Silent,
-    /// A greeting would tell the twin that this relay can end rounds again.
-    #[error("this relay's disk hangs")]
-    Hung,
     /// The twin's queue is full.
     #[error("the twin has fallen too far behind")]
     Behind,
@@ -135,6 +132,9 @@ impl TwinLink {
                 (Some(TwinMessage::Hello(hello, origin, generation)), false) => {
                     self.on_hello(hello, (origin, generation), now);
                     is_greeted = self.note_heard();
+                }
+                (Some(TwinMessage::Hangs(hangs)), _) if self.lane == TwinLane::Rounds => {
+                    self.on_hangs(hangs, now)
                 }
                 (Some(message), true) => self.handle(message, now)?,
                 _ => self.close(TwinEnd::Malformed),
@@ -225,9 +225,9 @@ impl TwinLink {
         if self.peer == Peer::Other(self.site) && revision < Revision::SECOND {
             return Err(TwinEnd::NeedsUpgrade);
         }
-        if self.lane == TwinLane::Rounds && self.relay.sync_ms(now) >= CELL_WAIT_MS {
-            return Err(TwinEnd::Hung);
-        }
+        // A greeting alone would tell the twin that this relay can end rounds again.
+        let tells_of_hang = (self.lane == TwinLane::Rounds && revision >= Revision::SECOND)
+            && self.relay.sync_ms(now) >= CELL_WAIT_MS;
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
         let Membership { layout, cell, site } = twins.membership();
@@ -244,6 +244,12 @@ impl TwinLink {
             self.lane,
             Outbox { opened_ms, quiet_ms, frames, bytes, is_greeted, end, waker },
         );
+        if tells_of_hang {
+            twin.send(self.lane, &TwinMessage::Hangs(true));
+            twin.hangs.ours = true;
+            // That sync may have ended meanwhile.
+            self.relay.urge_round();
+        }
         twin.send(self.lane, &hello);
         Ok(())
     }
@@ -374,7 +380,7 @@ impl Twin {
         if lane == TwinLane::Rounds {
             (self.unsynced, self.syncing, self.fills) = Default::default();
             (self.report, self.told, self.spells, self.levelling) = Default::default();
-            self.replied = self.offered;
+            (self.replied, self.hangs) = (self.offered, Default::default());
             self.pace.forget_round();
         }
     }

@@ -165,10 +165,11 @@ struct Twin {
     replied: u64,
     /// Since when it has had no link, or has owed a reply and said nothing.
     silent_ms: Option<u64>,
-    spells: spells::Spells,
-    pace: pace::Pace,
     /// Whether that has lasted for [`CELL_WAIT_MS`].
     is_out: bool,
+    hangs: reach::Hangs,
+    spells: spells::Spells,
+    pace: pace::Pace,
     /// When its greeting came on the lane of rounds.
     met_at: Tick,
     /// What it has last said of itself on that link, and what it has been told.

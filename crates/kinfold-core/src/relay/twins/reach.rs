@@ -12,11 +12,29 @@ const SILENT_MS_MAX: u64 = 10_000;
 /// The same on the bulk lane, where a reply may wait behind a window of pages and reads.
 const BULK_SILENT_MS_MAX: u64 = 60_000;
 
+/// Which side has said on the lane of rounds that its disk hangs. That one counts as silent, but can be compared with.
+#[derive(Default)]
+pub(super) struct Hangs {
+    pub ours: bool,
+    pub theirs: bool,
+}
+
 impl Twin {
+    /// Call it when this relay has synced.
+    pub(super) fn tell_of_hangs_end(&mut self) {
+        if std::mem::take(&mut self.hangs.ours) {
+            self.send(TwinLane::Rounds, &TwinMessage::Hangs(false));
+        }
+    }
+
     /// When to end its link on `lane`, unless it speaks.
     pub(super) fn give_up_ms(&self, lane: TwinLane) -> Option<u64> {
         let outbox = self.links.get(&lane)?;
         Some(match lane {
+            // The tour would end with the link, and may be what makes this relay sure.
+            TwinLane::Rounds if self.hangs.theirs && self.catching_up.tour.is_some() => {
+                return None;
+            }
             TwinLane::Rounds => outbox.opened_ms.max(self.silent_ms?) + SILENT_MS_MAX,
             TwinLane::Bulk | TwinLane::Move => outbox.quiet_ms? + BULK_SILENT_MS_MAX,
         })
@@ -77,7 +95,8 @@ impl Mailboxes {
         let now = Time { monotonic_ms: state.now_ms, ..now };
         let (mut has_left, mut is_back) = (false, false);
         for twin in state.twins.values_mut() {
-            let is_awaited = twin.replied < twin.offered || !twin.is_greeted(TwinLane::Rounds);
+            let is_awaited = (twin.replied < twin.offered || twin.hangs.theirs)
+                || !twin.is_greeted(TwinLane::Rounds);
             twin.silent_ms = is_awaited.then(|| twin.silent_ms.unwrap_or(now.monotonic_ms));
             let is_out = twin.out_ms() <= now.monotonic_ms;
             has_left |= is_out && !twin.is_out;
@@ -133,6 +152,14 @@ impl Mailboxes {
 }
 
 impl TwinLink {
+    pub(super) fn on_hangs(&self, hangs: bool, now: Time) {
+        self.with_state(|twins, state| {
+            state.twins.get_mut(&self.site)?.hangs.theirs = hangs;
+            self.relay.review_twins(twins, state, now);
+            Some(())
+        });
+    }
+
     pub(super) fn on_report(&self, report: Report, now: Time) {
         self.with_state(|twins, state| {
             let twin = state.twins.get_mut(&self.site)?;

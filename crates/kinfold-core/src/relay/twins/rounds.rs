@@ -357,6 +357,7 @@ impl Mailboxes {
         let Some(twins) = &self.twins else { return };
         let mut state = twins.state();
         for twin in state.twins.values_mut() {
+            twin.tell_of_hangs_end();
             let mut replies = Vec::new();
             for some in std::mem::take(&mut twin.syncing).chunks(REPLIES_AT_ONCE) {
                 some.iter().for_each(|it| encode_into(&mut replies, &it.message()));
@@ -436,7 +437,8 @@ impl TwinLink {
     fn note_reply(&self, (twins, state): (&Twins, &mut State), round: u64, now: Time) -> bool {
         let twin = state.twins.get_mut(&self.site).filter(|twin| round <= twin.offered);
         let Some(twin) = twin else { return false };
-        (twin.replied, twin.silent_ms) = (twin.replied.max(round), None);
+        twin.replied = twin.replied.max(round);
+        twin.silent_ms.take_if(|_| !twin.hangs.theirs);
         self.relay.review_twins(twins, state, now);
         true
     }

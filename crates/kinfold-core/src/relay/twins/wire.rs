@@ -84,6 +84,9 @@ pub(super) enum TwinMessage<'a> {
     Synced {
         round: u64,
     },
+    /// Since the second revision, and ahead of the greeting: the sender's sync has run for longer than phones wait. It
+    /// says the opposite once that has ended.
+    Hangs(bool),
 }
 
 /// The bodies that the sender has lost with some objects.

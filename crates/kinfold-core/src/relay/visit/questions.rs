@@ -129,7 +129,9 @@ impl Visit {
             if let Some(Waiting { entry, came_ms, .. }) =
                 line.front().filter(|_| is_late == Some(true))
             {
-                let has_run_out = came_ms + CELL_WAIT_MS <= now.monotonic_ms;
+                // A slow disk takes no longer for more questions.
+                let has_run_out =
+                    came_ms + CELL_WAIT_MS <= now.monotonic_ms && self.relay.sync_ms(now) < LONG_MS;
                 entry
                     .iter()
                     .filter(|_| has_run_out)

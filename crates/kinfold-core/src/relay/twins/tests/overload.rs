@@ -122,3 +122,17 @@ fn after_late_rounds_the_door_lets_few_wait_and_widens_again_in_a_calm() {
     }
     assert_eq!(refused_of(&mut trio, MOMENT_MS), 0);
 }
+
+#[test]
+fn a_round_that_is_late_for_a_slow_sync_does_not_narrow_the_door() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.relay(A).sync_delay_ms = 2_500;
+    let phone = trio.give(A, &people, [save(&people, 0, None, 1).0, question()]);
+    trio.run(MOMENT_MS);
+    trio.relay(A).sync_delay_ms = 0;
+    trio.run(2_500);
+    let crowd = trio.crowd(QUARTER);
+    trio.run(MOMENT_MS);
+    assert!(trio.has_heard(phone, is_busy) && trio.count_refused(&crowd) == 0);
+}

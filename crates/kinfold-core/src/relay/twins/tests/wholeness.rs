@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::relay::CELL_WAIT_MS;
-use crate::{TwinEnd, TwinLink};
 
 impl Trio {
     fn is_whole(&mut self) -> bool {
@@ -43,15 +42,31 @@ fn a_cell_is_not_whole_while_a_twin_that_keeps_speaking_ends_each_round_late() {
 }
 
 #[test]
-fn a_relay_whose_disk_hangs_greets_no_twin() {
-    let mut trio = Trio::new();
-    let (mut now, relay) = (trio.now(), trio.relay(C).mailboxes().clone());
-    let end =
-        |now| TwinLink::new(&relay, (A, TwinLane::Rounds, crate::Revision::OWN), None, now).end();
-    relay.urge_round();
-    let joined = relay.begin_commit(now).unwrap().unwrap();
-    now.monotonic_ms += CELL_WAIT_MS;
-    assert_eq!(end(now), Some(TwinEnd::Hung));
-    relay.end_commit(joined);
-    assert_eq!(end(now), None);
+fn a_twin_whose_disk_hangs_is_out_of_reach_whatever_it_says_until_it_has_synced() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    [B, C].into_iter().for_each(|site| trio.relay(site).sync_delay_ms = 3 * CELL_WAIT_MS);
+    trio.give(A, &people, [save(&people, 0, None, 1).0]);
+    trio.run(CELL_WAIT_MS + MOMENT_MS);
+    for site in [B, C] {
+        trio.relay(site).sync_delay_ms = 0;
+        trio.link(A, site);
+        assert!((0..CELL_WAIT_MS / 2).all(|_| (trio.run(1), trio.figures(A).is_cut_off).1));
+    }
+    trio.run(CELL_WAIT_MS);
+    assert!(trio.upload(A, &people, [save(&people, 1, None, 2).0]));
+}
+
+#[test]
+fn a_relay_that_restarts_beside_a_hung_disk_becomes_sure() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.relay(C).sync_delay_ms = 100 * CELL_WAIT_MS;
+    assert!(trio.upload(A, &people, [goods]));
+    trio.run(CELL_WAIT_MS);
+    trio.restart(B);
+    trio.run(MOMENT_MS);
+    let phone = trio.fetch(B, &people);
+    assert!(trio.was_shown(phone, &people, head) && !trio.is_doubted(phone));
+    assert!(trio.figures(B).certainty == Sure && !trio.is_whole());
 }

@@ -2,9 +2,11 @@
 """A relay that reaches neither twin sends its phones elsewhere, also if it still reaches a relay of another cell."""
 
 import os
+import re
 import subprocess
 import sys
 import time
+import urllib.request
 
 if "IN_NAMESPACE" not in os.environ:
     os.execvp("unshare", ["unshare", "--net", "env", "IN_NAMESPACE=1", sys.executable, *sys.argv])
@@ -16,15 +18,20 @@ from cell import (
     addresses,
     becomes,
     becomes_whole,
+    dial_only,
     found_family,
     init,
     log,
+    own_settings,
     service,
     summary,
     try_start,
 )
 from links import CONTROL, each, need, run
+from ports import free_port
 
+port = free_port()
+own_settings["a0"] = f', metrics = "127.0.0.1:{port}"'
 names = init(cells=2)
 for name in names:
     # The filter knows a0 by its group.
@@ -50,19 +57,30 @@ need(
 )
 need(becomes(lambda: "Without a0" in summary(), 40), summary())
 
-# Each phone has all six addresses, and picks one at random. Going elsewhere takes about a second.
-homes, end = ("ann", "tablet", *GUARDIANS), time.monotonic() + 40
+opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def wakes(home):
-    while time.monotonic() < end:
-        done = run(home, "sync", "--at-most", "8s")
-        if done.returncode:
-            return done.stderr.decode()
-        time.sleep(0.5)
+def sent_elsewhere():
+    text = opener.open(f"http://127.0.0.1:{port}/metrics", timeout=10).read().decode()
+    return int(re.search(r"^kinfold_legs_failed_total (\d+)", text, re.MULTILINE)[1])
 
 
-if failed := [it for it in each(wakes, homes, len(homes)) if it]:
-    sys.exit(
-        f"{len(failed)} phones had a wake of 8 s fail, though b0 and c0 serve: {failed[0]}{summary()}"
-    )
+def is_sent_elsewhere():
+    """The wake is too short to be sent elsewhere after the 10 s for which a lost cell is refused."""
+    before = sent_elsewhere()
+    run("tablet", "sync", "--at-most", "3s")
+    return sent_elsewhere() > before
+
+
+# The fault is about time: a cell counts as lost after 5 s.
+dial_only("tablet", "a0")
+end = time.monotonic() + 7
+while time.monotonic() < end:
+    is_sent_elsewhere()
+if not becomes(is_sent_elsewhere, 20):
+    sys.exit(f"a0 keeps a phone, though b0 and c0 serve: {summary()}")
+
+# The others have all six addresses.
+homes = ("ann", *GUARDIANS)
+if any(each(lambda home: run(home, "sync", "--at-most", "30s").returncode, homes, len(homes))):
+    sys.exit(f"a wake failed, though b0 and c0 serve: {summary()}")
