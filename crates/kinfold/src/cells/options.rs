@@ -70,6 +70,8 @@ impl CellsOptions {
         let listen = self.listen.unwrap_or(match post.address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => address,
             Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            // A name may stand for either family, and this socket takes both.
+            Err(_) if has_ipv6() => (Ipv6Addr::UNSPECIFIED, port).into(),
             _ => (Ipv4Addr::UNSPECIFIED, port).into(),
         });
         let is_shared = |other: SocketAddr| {
@@ -96,4 +98,25 @@ impl CellsOptions {
             ..self
         }
     }
+}
+
+fn has_ipv6() -> bool {
+    socket2::Socket::new(socket2::Domain::IPV6, socket2::Type::STREAM, None).is_ok()
+}
+
+#[test]
+fn a_relay_with_a_name_listens_for_both_families() {
+    use kinfold_core::PeerKey;
+    use kinfold_core::crypto::SigningSecret;
+    use kinfold_core::layout::{Layout, Plan};
+
+    let addresses = ["a.relays.test:7441", "fd00::1:7441", "192.0.2.1:7441"];
+    let relays = (0..).zip(addresses).map(|(key, at)| (PeerKey([key; 32]), at.to_owned()));
+    let secret = SigningSecret::from_bytes([9; 32]);
+    let layout = Layout::sign(1, Plan::in_turn(1, relays), PeerKey([8; 32]), &secret).unwrap();
+    let is_ipv6 = |key| {
+        let post = layout.relay_with(PeerKey([key; 32])).unwrap();
+        CellsOptions::default().listen_for(post, &RelayOptions::new("home")).unwrap().is_ipv6()
+    };
+    assert_eq!([0, 1, 2].map(is_ipv6), [has_ipv6(), has_ipv6(), false]);
 }

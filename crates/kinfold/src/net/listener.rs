@@ -179,6 +179,10 @@ impl Drop for Port {
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    if address.is_ipv6() {
+        // Systems differ in their default, and some have only one way.
+        socket2::SockRef::from(&socket).set_only_v6(false).ok();
+    }
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
