@@ -129,6 +129,11 @@ impl Run {
         self.bodies.iter().all(|body| body.away().is_none())
     }
 
+    /// Whether it has the bodies of chunks that could lie in a bucket.
+    pub(crate) fn has_chunks_to_haul(&self) -> bool {
+        self.log.lane == crate::Lane::Bulk && self.bodies.iter().any(FactBody::may_leave)
+    }
+
     /// What the run costs against a quota.
     pub fn weight_bytes(&self) -> u64 {
         let closings = self.base.iter().flat_map(|base| &base.closings);

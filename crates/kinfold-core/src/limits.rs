@@ -397,6 +397,12 @@ pub const TWIN_DAMAGED_MAX: usize = 4096;
 pub const TWIN_WRITE_OFF_MAILBOXES: usize = 1024;
 /// What a relay of a cell leaves free on its disk for its twins' goods, or an eighth of a small disk. Phones then hear `full`.
 pub const TWIN_HEADROOM_BYTES_MAX: u64 = 256 << 20;
+/// Bodies that a phone gives at once count against a cell's room from this size on, until a twin has them.
+pub(crate) const TWIN_UNSHARED_BYTES_MIN: u64 = 4 << 10;
+/// A relay may be ahead of its twins by half its room, or by this much of such bodies. Further ones hear `busy`.
+pub(crate) const TWIN_AHEAD_BYTES_MIN: u64 = 1 << 20;
+/// The mailboxes with such bodies that a relay offers again at a time. The rest wait.
+pub(crate) const TWIN_REOFFERS_MAX: usize = 1024;
 /// The pulls that catching up with one twin runs at a time. Further mailboxes wait.
 pub const TWIN_TOUR_PULLS_MAX: usize = 256;
 /// The mailboxes that one message lists for a twin that catches up. For more, it has sums.

@@ -178,8 +178,8 @@ impl Command {
         let Some(moving) = self.layout.moving() else { return false };
         if let Some(post) = first_full(&self.layout, moving, replies) {
             self.refusal = Some(Error::Refused(format!(
-                "{} has no room for partitions {moving}. The move is withdrawn: raise `total_bytes_max` in \
-                 cell {}, or move fewer",
+                "{} has no room for partitions {moving}. The move is withdrawn: free its disk, raise \
+                 `total_bytes_max` in cell {}, or move fewer",
                 post.name, moving.to
             )));
             return true;

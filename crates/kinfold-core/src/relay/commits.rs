@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use super::cache::Shared;
 use super::stake::{Outcome, Settled, Stake};
+use super::turn::Turn;
 use super::{Mailboxes, lock};
 use crate::{DiskError, Error, JournalId, Result, Time};
 
@@ -19,8 +20,8 @@ const PAUSE_MS_MAX: u64 = 50;
 #[derive(Default)]
 pub(super) struct Commits {
     queue: Mutex<Queue>,
-    /// Held by the thread that commits.
-    turn: Mutex<()>,
+    /// Held by the thread that commits. Under steady saves, tending must get it too.
+    turn: Turn,
     /// After the disk has failed, no later sync shows that anything is on it.
     failure: OnceLock<Error>,
 }
@@ -106,7 +107,7 @@ impl Mailboxes {
 
     /// Commits all that was stored so far, and waits for that.
     pub fn sync(&self, now: Time) -> Result<()> {
-        let _turn = lock(&self.commits.turn);
+        let _turn = self.commits.turn.take();
         if let Some(joined) = self.begin_commit(now)? {
             self.run_commit(&joined)?;
             self.end_commit(joined);

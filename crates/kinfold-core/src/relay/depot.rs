@@ -147,9 +147,19 @@ pub trait Depot: Send + Sync {
         false
     }
 
-    /// Whether it has no more room than its relay keeps for what twins have taken, or less.
+    /// How much more it can hold, besides the room that its relay keeps for what twins have taken.
+    fn room_bytes(&self) -> u64 {
+        if self.is_full() { 0 } else { u64::MAX }
+    }
+
+    /// Whether that is nothing.
     fn is_short(&self) -> bool {
-        self.is_full()
+        self.room_bytes() == 0
+    }
+
+    /// If it is short, lets other files have the room that it keeps for forgetting bins.
+    fn spend_reserve(&self) -> Result<(), DiskError> {
+        Ok(())
     }
 
     /// The first mailbox after `id`, in an order of the depot's choice.

@@ -145,7 +145,7 @@ impl Caller<'_> {
 
     fn send_full(&mut self, id: JournalId, is_final: bool) {
         self.counters.full_sent += 1;
-        if self.relay.lacks_disk_room() {
+        if self.relay.disk_room_bytes() == 0 {
             self.session.send(id, &Message::DiskFull);
         }
         self.session.send(id, &Message::Full { is_final });
@@ -545,10 +545,11 @@ impl Mailbox {
             self.await_commit();
         }
         let arrival = Arrival::of(journal, rows, &goods)?;
-        if arrival.as_ref().is_some_and(|arrival| !arrival.is_noted()) {
+        let is_noted = arrival.as_ref().is_none_or(Arrival::is_noted);
+        let Some(booking) = relay.book(self.id, &goods).filter(|_| is_noted) else {
             caller.session.send_busy(self.id, caller.counters);
             return Ok(());
-        }
+        };
         let intake = Intake {
             journal,
             rows,
@@ -560,6 +561,7 @@ impl Mailbox {
             phone: None,
         };
         let taken = intake.take(goods)?;
+        taken.has_stored_facts.then(|| booking.keep());
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {

@@ -32,12 +32,14 @@ mod quarantine;
 mod quorum_waits;
 mod refill;
 mod revision;
+mod room;
 mod seats;
 mod slip;
 mod stake;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod twins;
 mod upgrade;
 mod visit;
@@ -78,7 +80,7 @@ pub use self::twins::{
 };
 pub use self::visit::{Blocking, Visit};
 use crate::limits::{BUDGET_BYTES_MAX, Limits};
-use crate::sync::{Gate, Quota};
+use crate::sync::Gate;
 use crate::{Counters, DialRank, JournalId, PeerKey, Result, Time};
 
 /// How often a relay is tended. Writes that no phone waits for are synced only then.
@@ -214,9 +216,14 @@ impl Mailboxes {
         self.waking.get_or_init(|| waking);
     }
 
+    /// Does its [chores](Self::do_chores), and [tidies](Self::tidy).
+    pub fn tend(&self, now: Time) -> Result<()> {
+        self.do_chores(now).and_then(|()| self.tidy())
+    }
+
     /// Makes all that was stored durable, and forgets some of what may go. Call it every
     /// [`TEND_MS`], on a thread that may wait for the disk.
-    pub fn tend(&self, now: Time) -> Result<()> {
+    pub fn do_chores(&self, now: Time) -> Result<()> {
         self.running_since_s(now);
         let deserted = std::mem::take(&mut *lock(&self.deserted));
         for id in deserted {
@@ -230,18 +237,17 @@ impl Mailboxes {
         self.save_notes(now.monotonic_ms, now)?;
         self.sweep(now)?;
         self.tend_objects(now);
-        self.sync(now)?;
+        self.sync(now)
+    }
+
+    /// Gives some of the disk's room back. That can take a dozen syncs, so the next chores need not wait for it.
+    pub fn tidy(&self) -> Result<()> {
         self.commits.watch(self.depot.tidy().map_err(Into::into))
     }
 
     /// The last tending, for a clean shutdown.
     pub fn close(&self, now: Time) -> Result<()> {
         self.save_notes(u64::MAX, now).and_then(|()| self.tend(now))
-    }
-
-    /// Whether the disk itself has no room, whatever the limits allow.
-    pub fn is_disk_full(&self) -> bool {
-        self.depot.is_full()
     }
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
@@ -306,29 +312,6 @@ impl Mailboxes {
 
     fn tick(&self) -> stake::Tick {
         self.ticks.fetch_add(1, SeqCst) + 1
-    }
-
-    fn quota(&self) -> Quota<'_> {
-        match self.twins {
-            Some(_) => Quota::of_relay_in_cell(&self.limits, self.used_bytes()),
-            None => Quota::of_relay(&self.limits, self.used_bytes()),
-        }
-    }
-
-    /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
-    fn used_bytes(&self) -> u64 {
-        let held_bytes = self.depot.held_bytes();
-        if self.lacks_disk_room() {
-            held_bytes.max(self.limits.total_bytes_max)
-        } else {
-            held_bytes
-        }
-    }
-
-    /// Whether phones must hear `full`, whatever the limits allow. A relay of a cell can show only what a twin has
-    /// room for too, so it stops before its own disk or theirs is full.
-    fn lacks_disk_room(&self) -> bool {
-        self.twins.as_ref().map_or_else(|| self.is_disk_full(), twins::Twins::is_short)
     }
 
     /// Counts one more channel, unless there are too many. Then an idle link ends, for the next try.

@@ -107,7 +107,7 @@ impl Operator {
         };
         file.rewind().map_err(failure)?;
 
-        self.follow(&self.status().await);
+        self.check_room("the backup's mailboxes", backup.tally.bytes).await?;
         self.layout = self.carry_out(Goal::Renew(backup.generation), &mut progress).await?;
         let mut reader = FileReader::new(BufReader::new(&file), &self.secret)?;
         let (mut giver, progress) = (self.giver(Source::Backup).await?, Mutex::new(progress));

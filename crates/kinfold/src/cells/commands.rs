@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::{Command, Goal, Layout, Post, Reply, Step};
+use serde::{Deserialize, Serialize};
 
 use super::greeting::Purpose;
 use super::status::Asker;
@@ -15,6 +16,14 @@ use crate::{Error, Result};
 
 /// Between two questions while it waits.
 const PAUSE: Duration = Duration::from_millis(100);
+
+/// What a relay says to a command's request.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Obedience {
+    Done(Box<Reply>),
+    Failed { failure: String },
+}
 
 impl Operator {
     /// Changes the layout until `goal` is reached, and returns the last. It tells `progress` what it waits for,
@@ -54,17 +63,29 @@ impl Operator {
             let frame = serde_json::to_vec(&request).map_err(|it| Error::Io(it.to_string()))?;
             let ask = async |post: Post| {
                 let question = (Purpose::Command, Some(frame.clone()));
-                Some((post.key, asker.ask::<Reply>(&post, &request.layout, question).await.ok()?))
+                Some((asker.ask(&post, &request.layout, question).await.ok()?, post))
             };
-            let replies = join_all(command.relays().into_iter().map(ask)).await;
-            let replies = BTreeMap::from_iter(replies.into_iter().flatten());
+            let (mut replies, mut failures) = (BTreeMap::new(), String::new());
+            for said in join_all(command.relays().into_iter().map(ask)).await {
+                match said {
+                    Some((Obedience::Done(reply), post)) => _ = replies.insert(post.key, *reply),
+                    Some((Obedience::Failed { failure }, Post { name, .. })) => {
+                        failures += &format!("{name} has failed: {failure}. ");
+                    }
+                    None => {}
+                }
+            }
             let step = command.hear(&replies, start.elapsed().as_millis() as u64);
             keep(&command)?;
-            match step? {
+            let with_failures = |error| match error {
+                Error::Io(why) => Error::Io(format!("{failures}{why}")),
+                error => error,
+            };
+            match step.map_err(with_failures)? {
                 Step::Next => {}
                 Step::Done => return Ok(command.settled().clone()),
                 Step::Wait(what) => {
-                    progress(&what);
+                    progress(&format!("{failures}{what}"));
                     tokio::time::sleep(PAUSE).await;
                 }
             }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::Operator;
 use super::clerks::{Clerks, Route, Setback, unexpected};
-use crate::Result;
+use crate::{Error, Result};
 
 /// Each cell works on so many batches at once: two on each relay.
 const TURNS: usize = 6;
@@ -34,6 +34,25 @@ pub struct Giver {
 }
 
 impl Operator {
+    /// Follows the relays' layout, and refuses `what` if its `bytes` cannot fit.
+    pub(super) async fn check_room(&mut self, what: &str, bytes: u64) -> Result<()> {
+        let reports = self.status().await;
+        self.follow(&reports);
+        // The cells may have much of it already, so this refuses only what would not fit if they were empty.
+        let room_of = |cell| {
+            let own = reports.iter().filter(|it| it.cell == Some(cell));
+            own.filter_map(|it| Some(it.status.as_ref()?.held_bytes_max)).min().unwrap_or(u64::MAX)
+        };
+        let room = self.layout.busy_cells().into_iter().map(room_of).fold(0, u64::saturating_add);
+        if bytes > room {
+            return Err(Error::Refused(format!(
+                "{what} take {bytes} bytes, and the cells hold {room} at most: raise \
+                 `total_bytes_max`, or add a cell"
+            )));
+        }
+        Ok(())
+    }
+
     /// It needs the key that signs layouts.
     pub async fn giver(&self, source: Source) -> Result<Giver> {
         let clerks = Clerks::new(self, &self.layout_key()?).await;

@@ -24,6 +24,7 @@ use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::Layout;
 
 pub use self::backup::Restored;
+pub(crate) use self::commands::Obedience;
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::giving::Giver;
 pub use self::import::{Import, ImportNews, Imported, LeftBehind};

@@ -13,6 +13,7 @@ mod options;
 mod push;
 mod stores;
 mod supervisor;
+mod tidier;
 mod waits;
 
 use std::net::SocketAddr;

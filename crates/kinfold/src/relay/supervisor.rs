@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Admitting;
 use super::between::Between;
 use super::push::Pusher;
+use super::tidier::Tidier;
 use super::waits::Waits;
 use super::{RelayOptions, guest, hauls, leaving};
 use crate::bucket::OpenBucket;
@@ -155,6 +156,7 @@ impl Supervisor {
             host: host.clone(),
             _user,
         });
+        let mut tidier = Tidier::start(&service, &opening)?;
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let joined = service.between.as_ref().map(|between| between.join(&service, &opening));
         let shared = service.clone();
@@ -162,9 +164,10 @@ impl Supervisor {
             Box::pin(guest::attend(shared.clone(), opening.clone(), reader))
         });
         let expect_within = |within_ms| mailboxes.expect_within(within_ms, service.clock.now());
+        let note_tended = || service.tended_ms.store(service.clock.monotonic_ms(), Relaxed);
+        note_tended();
         let stop = loop {
             expect_within(TEND_MS + SLEEP_LATE_MS);
-            service.tended_ms.store(service.clock.monotonic_ms(), Relaxed);
             self.started.take().map(|started| started.send(()));
             match self.stops.recv_timeout(Duration::from_millis(TEND_MS)) {
                 Ok(stop) => break stop,
@@ -173,16 +176,17 @@ impl Supervisor {
             }
             expect_within(TENDING_MS_MAX);
             let followed = admitting.follow(&service, &mailboxes);
-            if let Err(error) = followed.and_then(|()| mailboxes.tend(service.clock.now())) {
+            if let Err(error) = followed.and_then(|()| mailboxes.do_chores(service.clock.now())) {
                 break Stop::Disk(error);
             }
+            tidier.go_on(&mailboxes).then(note_tended);
         };
         if matches!(stop, Stop::Close) && service.options.is_of_service() {
             leaving::send_phones_away(&self.listener, &host, (&mailboxes, forwarder.as_deref()));
         }
         self.listener.remove(&host);
         host.cut();
-        drop((hauls, joined));
+        drop((hauls, joined, tidier));
         users.recv().ok();
         match stop {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),

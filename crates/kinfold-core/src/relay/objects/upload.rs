@@ -53,6 +53,7 @@ pub(in crate::relay) struct Arrival {
     objects: BTreeMap<ObjectName, u64>,
     /// What the journal will weigh if it takes them all.
     weight_bytes: u64,
+    /// Whether no chunk will have its body in the store, once it has.
     has_sent_all: bool,
 }
 
@@ -180,10 +181,11 @@ impl Arrival {
             return Ok(None);
         }
         let ledger = Ledger::load(journal, rows)?;
+        let brings_bodies = runs.clone().any(Run::has_chunks_to_haul);
         Ok(Some(Self {
             objects,
             weight_bytes: journal.root.bytes + runs.map(Run::weight_bytes).sum::<u64>(),
-            has_sent_all: ledger.has_sent_all_chunks(journal),
+            has_sent_all: !brings_bodies && ledger.has_sent_all_chunks(journal),
             ledger,
         }))
     }

@@ -125,6 +125,7 @@ impl Twin {
 impl State {
     pub(super) fn begin_due_tours(&mut self, now: Time) {
         if self.is_full {
+            self.moves.give_up_copy();
             return;
         }
         let (number, own) = (self.next_number(), self.disk.certainty);

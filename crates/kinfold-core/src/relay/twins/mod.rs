@@ -13,6 +13,7 @@
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
 //! | `link.rs`, `wire.rs`, `reach.rs`, `pace.rs` | One connection, what crosses it, and which twins are in reach and in time |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
+//! | `unshared.rs` | Leaving room for the uploads that twins have taken, and have yet to pass on |
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
 //! | `backups/` | Taking mailboxes out for the operator, and merging them in |
@@ -47,6 +48,7 @@ mod spells;
 mod standing;
 #[cfg(test)]
 mod tests;
+mod unshared;
 mod wire;
 mod write_offs;
 
@@ -127,6 +129,7 @@ pub(super) struct Twins {
 struct State {
     twins: BTreeMap<Site, Twin>,
     rounds: rounds::Rounds,
+    unshared: unshared::Unshared,
     moves: moves::Moves,
     /// Whether the disk may have mailboxes that the layout gives to other cells.
     may_have_foreign: bool,
@@ -231,9 +234,9 @@ impl Twins {
         self.cut_off_ms.load(Relaxed) == 0
     }
 
-    /// Whether no two disks in reach, its own among them, have room for more from phones.
-    pub fn is_short(&self) -> bool {
-        self.depot.is_short() || self.are_others_short.load(Relaxed)
+    /// Whether no twin in reach has room for more from phones.
+    pub fn are_others_short(&self) -> bool {
+        self.are_others_short.load(Relaxed)
     }
 
     /// Says that the digest of a mailbox has changed in the depot's index.
@@ -299,6 +302,7 @@ impl Mailboxes {
         state.begin_due_tours(now);
         state.review_loans(self);
         let untold = state.give_up_rounds(now);
+        state.offer_unshared_again(now).then(|| self.urge_round());
         let restarted_at = state.restarted_at;
         drop(state);
         // The news of the rounds that it has failed is lost.

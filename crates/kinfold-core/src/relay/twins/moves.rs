@@ -3,7 +3,7 @@
 //! Each relay of the new cell tours the former cell's disks as it does its twins'. Before the handover that only saves
 //! time. After it, no former relay confirms anything, and any two sure ones have all that was confirmed between them.
 //!
-//! Until the handover nothing rests on a copy, so it stops at `total_bytes_max`.
+//! Until the handover nothing rests on a copy, so it stops when the relay has no more room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -35,7 +35,7 @@ pub enum Arrival {
         /// Those that it has pulled in this tour.
         mailboxes_pulled: u64,
     },
-    /// The copy would take it past `total_bytes_max`, so it has stopped.
+    /// The copy would take it past `total_bytes_max` or fill its disk, so it has stopped.
     Full,
     /// It lacks little of what the former cell has.
     Copied,
@@ -157,7 +157,7 @@ impl Moves {
     }
 
     /// Stops copying under this layout, and says whether it may.
-    fn give_up_copy(&mut self) -> bool {
+    pub fn give_up_copy(&mut self) -> bool {
         let coming = self.coming.as_mut().filter(|it| it.moving.stage != Stage::HandedOver);
         let Some(coming) = coming else { return false };
         coming.is_full = true;
@@ -257,9 +257,8 @@ impl Mailboxes {
 impl TwinLink {
     /// Whether to store so many `bytes` of goods that it has brought. If not, the whole copy has stopped.
     pub(super) fn admits(&self, bytes: usize) -> bool {
-        let Mailboxes { limits, depot, .. } = &*self.relay;
         self.peer == Peer::Twin(self.site)
-            || bytes as u64 <= limits.total_bytes_max.saturating_sub(depot.held_bytes())
+            || bytes as u64 <= self.relay.room_bytes()
             || self.with_state(|_, state| state.moves.give_up_copy()) == Some(false)
     }
 

@@ -2,12 +2,12 @@
 
 use super::wire::{Goods, Lacks, TwinMessage};
 use super::{State, TwinLane, TwinLink};
-use crate::fact::{FactBody, Run};
+use crate::fact::Run;
 use crate::limits::TWIN_DISKS_MET_MAX;
 use crate::relay::Mailboxes;
 use crate::relay::mailbox::Replica;
 use crate::wire::Message;
-use crate::{JournalId, Lane, Result, Time};
+use crate::{JournalId, Result, Time};
 
 impl State {
     pub(super) fn note_met(&mut self, generation: u64) {
@@ -35,8 +35,6 @@ impl Mailboxes {
     /// relay that hauls late would grow by all that its twins have hauled.
     pub(super) fn awaits_haul_of(&self, Goods { mut messages, .. }: Goods) -> bool {
         let bytes = self.depot.held_bytes() + messages.len() as u64;
-        let has_chunks =
-            |run: &Run| run.log.lane == Lane::Bulk && run.bodies.iter().any(FactBody::may_leave);
         let mut all = std::iter::from_fn(|| {
             let message;
             (message, messages) = Message::read(messages)?;
@@ -44,7 +42,7 @@ impl Mailboxes {
         });
         self.objects.has_bucket()
             && bytes > self.limits.reserved_bytes_max()
-            && all.any(|message| message.run().is_some_and(has_chunks))
+            && all.any(|message| message.run().is_some_and(Run::has_chunks_to_haul))
     }
 
     pub(in crate::relay) fn tell_twins_of_loss(&self, lacks: Lacks) {

@@ -393,6 +393,7 @@ impl TwinLink {
                         .entry(self.site)
                         .and_modify(|it| it.pace.note_synced(round, now_ms));
                 }
+                state.unshared.note_held(id, round);
                 settled.join(state.advance(id, self.site, |it| {
                     it.given = it.given.max(round);
                     equal.into_iter().for_each(|certainty| it.note_taken(round, certainty));

@@ -211,20 +211,7 @@ impl Operator {
         bytes: u64,
         progress: impl FnMut(&str),
     ) -> Result<()> {
-        let reports = self.status().await;
-        self.follow(&reports);
-        // The cells may have much of it already, so this refuses only what would not fit if they were empty.
-        let room_of = |cell| {
-            let own = reports.iter().filter(|it| it.cell == Some(cell));
-            own.filter_map(|it| Some(it.status.as_ref()?.held_bytes_max)).min().unwrap_or(u64::MAX)
-        };
-        let room = self.layout.busy_cells().into_iter().map(room_of).fold(0, u64::saturating_add);
-        if bytes > room {
-            return Err(Error::Refused(format!(
-                "the old mailboxes take {bytes} bytes, and the cells hold {room} at most: raise \
-                 `total_bytes_max`, or add a cell"
-            )));
-        }
+        self.check_room("the old mailboxes", bytes).await?;
         if keys.iter().any(|key| !self.layout.imports(*key)) {
             self.layout = self.carry_out(Goal::Await(keys.clone()), progress).await?;
         }

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::lanes::{Lane, Lanes};
 use super::{Between, Context, View};
+use crate::cells::Obedience;
 use crate::cells::greeting::{Greeting, Purpose};
 use crate::net::Reader;
 use crate::relay::supervisor::Stop;
@@ -101,11 +102,18 @@ impl Context {
     pub(super) async fn obey(&self, mut reader: Reader) -> io::Result<Infallible> {
         let request: Request = serde_json::from_slice(&reader.next_frame().await?)?;
         self.between.meet(&request.layout);
-        let kept = self.change_kept(move |kept| kept.obey(&request)).await?;
+        let kept = match self.change_kept(move |kept| kept.obey(&request)).await {
+            Ok(kept) => kept,
+            Err(error) => {
+                let failure = error.to_string();
+                return super::tell_operator(reader, &Obedience::Failed { failure }).await;
+            }
+        };
         let figures = self.opening.mailboxes.cell_figures(self.service.clock.now());
         let bucket = self.service.bucket.as_ref().zip(self.between.post.cell);
         let has_word = bucket.and_then(|(it, cell)| it.client.has_word_of_move(&kept.layout, cell));
-        super::tell_operator(reader, &Reply { kept, figures, has_word }).await
+        super::tell_operator(reader, &Obedience::Done(Reply { kept, figures, has_word }.into()))
+            .await
     }
 
     /// Returns once the result is synced, and the relay works under the highest layout that it has met.
@@ -115,12 +123,15 @@ impl Context {
     ) -> io::Result<Kept> {
         let context = self.clone();
         let work = move || {
-            let Self { service, between, .. } = &context;
+            let Self { service, between, opening, .. } = &context;
             let mut kept = between.kept.lock();
             let mut next = kept.clone();
             next.meet(&between.met.borrow());
             change(&mut next);
-            let saved = if next == *kept { Ok(()) } else { between.files.save(&next) };
+            let save = || between.files.save(&next);
+            // A further cell is the way out of a full disk.
+            let again = |_| opening.mailboxes.spend_reserve().and_then(|()| save());
+            let saved = if next == *kept { Ok(()) } else { save().or_else(again) };
             let dismiss = |error: &Error| drop(service.stop.send(Stop::Dismissed(error.clone())));
             let post = post_in(&next.layout, between.post.key).inspect_err(dismiss)?;
             saved?;

@@ -3,6 +3,8 @@
 use kinfold_core::limits::Limits;
 use kinfold_core::{Bin, Contact, Depot, DiskError, Holders, JournalId, Role, Store};
 
+use tokio::sync::watch;
+
 use super::*;
 use crate::store::FileDepot;
 use crate::{Phone, PhoneOptions, Relay};
@@ -10,8 +12,8 @@ use crate::{Phone, PhoneOptions, Relay};
 /// The relay waits 10 s for its disk. After 45 s the link would end by itself.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Its syncs wait until the sender is dropped.
-struct Hung(FileDepot, Mutex<Receiver<()>>);
+/// Its syncs and tidyings wait until the sender is dropped. It counts the sweep's steps.
+struct Hung(FileDepot, Mutex<Receiver<()>>, watch::Sender<u32>);
 
 impl Depot for Hung {
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
@@ -28,7 +30,12 @@ impl Depot for Hung {
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
+        self.2.send_modify(|steps| *steps += 1);
         self.0.next_mailbox(id)
+    }
+
+    fn tidy(&self) -> Result<(), DiskError> {
+        self.sync()
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {
@@ -76,8 +83,12 @@ async fn a_link_that_waits_for_a_hung_disk_is_ended() {
     let contact = Contact { address: Some(listener.address().to_string()), ..relay.contact() };
     let ((hang, hangs), (started, start)) = (mpsc::channel(), oneshot::channel());
     let depot = FileDepot::open(&folder.path().join("hung")).unwrap();
-    let mailboxes =
-        Mailboxes::new(Box::new(Hung(depot, hangs.into())), Limits::relay(), 1 << 20, 2);
+    let mailboxes = Mailboxes::new(
+        Box::new(Hung(depot, hangs.into(), watch::Sender::default())),
+        Limits::relay(),
+        1 << 20,
+        2,
+    );
     let (service, watched) = (relay.0.service.clone(), mailboxes.clone());
     let mut supervisor = Supervisor { service, listener, stops, started: Some(started) };
     let serving =
@@ -114,4 +125,25 @@ async fn a_link_that_waits_for_a_hung_disk_is_ended() {
     drop((hang, stop));
     serving.await.unwrap().unwrap().unwrap();
     ended.expect("the link has outlasted the hung disk");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chores_go_on_amid_a_long_tidying() {
+    let folder = tempfile::tempdir().unwrap();
+    let listen = ([127, 0, 0, 1], 0).into();
+    let options = RelayOptions { listen, ..RelayOptions::new(folder.path().join("relay")) };
+    let relay = Relay::start(options).await.unwrap();
+
+    let (listener, (stop, stops)) = (Listener::bind(listen).unwrap(), mpsc::channel());
+    let ((hang, hangs), (count, mut steps)) = (mpsc::channel(), watch::channel(0));
+    let depot = Hung(FileDepot::open(&folder.path().join("hung")).unwrap(), hangs.into(), count);
+    let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), 1 << 20, 2);
+    let service = relay.0.service.clone();
+    let mut supervisor = Supervisor { service, listener, stops, started: None };
+    let serving =
+        tokio::task::spawn_blocking(move || supervisor.serve(mailboxes, &mut Admitting::default()));
+    let has_gone_on = tokio::time::timeout(PATIENCE, steps.wait_for(|it| *it >= 3)).await.is_ok();
+    drop((hang, stop));
+    serving.await.unwrap().unwrap().unwrap();
+    assert!(has_gone_on, "the chores wait for the tidying");
 }

@@ -22,9 +22,13 @@ const REPLAY_SNAPSHOTS: u64 = 16;
 const REPLAY_BYTES_MIN: u64 = 64 << 20;
 
 impl Shared {
-    /// Syncs the log. The files stay within one and a half times what the bins name.
-    pub(super) fn clean_and_sync(&self, saved: &mut Saved) -> Result<(), DiskError> {
-        let mut emptied = self.emptiest(*saved);
+    /// Syncs the log. The files stay within one and a half times what the bins name, and closer if the disk `is_short`.
+    pub(super) fn clean_and_sync(
+        &self,
+        saved: &mut Saved,
+        is_short: bool,
+    ) -> Result<(), DiskError> {
+        let mut emptied = self.emptiest(*saved, is_short);
         emptied.extend(self.purge.lock().step(&self.log)?);
         // Room comes back without either step too, as whole segments die.
         unless_full(self.evacuate(&emptied))?;
@@ -57,7 +61,7 @@ impl Shared {
     }
 
     /// The segments to empty now, if the files are too large.
-    fn emptiest(&self, saved: Saved) -> Vec<Arc<Segment>> {
+    fn emptiest(&self, saved: Saved, is_short: bool) -> Vec<Arc<Segment>> {
         let mut all = self.log.all();
         // A segment that a start would read can go only after a snapshot, which must be worth it.
         let newer = all.iter().filter(|segment| segment.end() > saved.start);
@@ -70,7 +74,7 @@ impl Shared {
         let is_begun = bytes > bytes_max || self.is_cleaning.load(Relaxed);
         let mut excess = if is_begun { bytes.saturating_sub(bytes_max - further) } else { 0 };
         let mut moved_bytes_full = MOVED_BYTES_FULL;
-        if self.log.reserve.is_spent() {
+        if self.log.reserve.is_spent() || (is_short && excess == 0) {
             // All that is dead should go, and there is room to move one segment's pieces at most.
             all.retain(|it| it.dead_bytes() > it.live_bytes().max(SEGMENT_BYTES_MIN / 16));
             (excess, moved_bytes_full) = (bytes, 1);
@@ -113,4 +117,26 @@ impl Shared {
         }
         Ok(())
     }
+}
+
+#[test]
+fn a_disk_that_is_short_gets_back_even_a_little_room() {
+    use kinfold_core::{Bin, Depot, JournalId};
+
+    let dir = tempfile::tempdir().unwrap();
+    let depot = super::FileDepot::open(dir.path()).unwrap();
+    let bin = |number| Bin::Mailbox(JournalId([number; 32]));
+    for number in 0..60 {
+        let mut rows = depot.open(bin(number)).unwrap();
+        rows.put(b"key", &[number; 100_000]).and_then(|()| rows.commit()).unwrap();
+    }
+    (0..20).for_each(|number| depot.forget(bin(number)).unwrap());
+    let dead_bytes_after = |is_short| {
+        for _ in 0..4 {
+            depot.shared.clean_and_sync(&mut depot.saved.lock(), is_short).unwrap();
+        }
+        depot.shared.log.all().iter().map(|it| it.dead_bytes()).sum::<u64>()
+    };
+    assert!(dead_bytes_after(false) > 1_900_000);
+    assert!(dead_bytes_after(true) < 100_000);
 }

@@ -28,7 +28,8 @@ impl Headroom {
         self.held_bytes_max.store(free_bytes(folder).map_or(u64::MAX, most), Relaxed);
     }
 
-    pub fn is_reached(&self, held_bytes: u64) -> bool {
-        held_bytes >= self.held_bytes_max.load(Relaxed)
+    /// How much more the depot may hold before it has reached this room.
+    pub fn bytes_left(&self, held_bytes: u64) -> u64 {
+        self.held_bytes_max.load(Relaxed).saturating_sub(held_bytes)
     }
 }

@@ -27,6 +27,7 @@ mod head;
 mod headroom;
 mod index;
 mod logged;
+mod open_files;
 mod opening;
 mod purge;
 mod replay;
@@ -203,7 +204,7 @@ impl Depot for FileDepot {
     }
 
     fn tidy(&self) -> Result<(), DiskError> {
-        self.shared.clean_and_sync(&mut self.saved.lock())?;
+        self.shared.clean_and_sync(&mut self.saved.lock(), self.is_short())?;
         self.headroom.look(self.shared.log.folder.path(), self.held_bytes());
         Ok(())
     }
@@ -220,8 +221,14 @@ impl Depot for FileDepot {
         self.shared.log.reserve.is_spent()
     }
 
-    fn is_short(&self) -> bool {
-        self.is_full() || self.headroom.is_reached(self.held_bytes())
+    fn room_bytes(&self) -> u64 {
+        if self.is_full() { 0 } else { self.headroom.bytes_left(self.held_bytes()) }
+    }
+
+    fn spend_reserve(&self) -> Result<(), DiskError> {
+        let log = &self.shared.log;
+        self.headroom.look(log.folder.path(), self.held_bytes());
+        if self.is_short() { log.reserve.give_up(&log.folder) } else { Ok(()) }
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {

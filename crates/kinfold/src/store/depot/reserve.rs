@@ -40,12 +40,7 @@ impl Reserve {
         mut write: impl FnMut() -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
         match write() {
-            Err(DiskError::Full) if self.is_in_use() => {
-                let only = self.changing.lock();
-                self.spend(folder)?;
-                drop(only);
-                write()
-            }
+            Err(DiskError::Full) if self.is_in_use() => self.give_up(folder).and_then(|()| write()),
             result => result,
         }
     }
@@ -72,6 +67,12 @@ impl Reserve {
             Err(DiskError::Full) => self.spend(folder),
             result => result.map(|()| self.bytes.store(bytes, SeqCst)),
         }
+    }
+
+    /// Spends it, while no other thread lays it.
+    pub fn give_up(&self, folder: &Folder) -> Result<(), DiskError> {
+        let _only = self.changing.lock();
+        self.spend(folder)
     }
 
     pub fn spend(&self, folder: &Folder) -> Result<(), DiskError> {

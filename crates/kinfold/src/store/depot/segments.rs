@@ -3,9 +3,8 @@
 //! A position counts all bytes that were ever written. A segment is named after its first.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
@@ -15,16 +14,17 @@ use parking_lot::{Mutex, RwLock};
 use super::cached;
 use super::gathered::Gathered;
 use super::index::Piece;
+use super::open_files::{OpenFiles, SegmentFile};
 use super::reserve::Reserve;
 use super::synced::{Synced, SyncedFile};
-use crate::folder::{At, Folder, check_name, open_private, without_read_ahead};
+use crate::folder::{At, Folder, check_name};
 use crate::store::sectors::Sectors;
 
 /// About what a record takes besides its piece. Moving the piece would not free that.
 const HEADER_BYTES: i64 = 56;
 const PREFIX: &str = "log-";
 /// A segment is full at a sixty-fourth of what the log holds, within these bounds. So a small relay
-/// gives room back in small steps, and a large one has few files open.
+/// gives room back in small steps, and a large one has few files.
 pub(super) const SEGMENT_BYTES_MIN: u64 = 1 << 20;
 const SEGMENT_BYTES_MAX: u64 = 128 << 20;
 
@@ -33,6 +33,7 @@ pub(super) struct Segments {
     pub sectors: Arc<Sectors>,
     /// By first position.
     all: RwLock<BTreeMap<u64, Arc<Segment>>>,
+    files: Arc<OpenFiles>,
     gathered: Gathered,
     /// The pieces that some bin names.
     live_bytes: AtomicU64,
@@ -46,8 +47,7 @@ pub(super) struct Segments {
 
 pub(super) struct Segment {
     pub start: u64,
-    file: File,
-    path: PathBuf,
+    file: SegmentFile,
     sectors: Arc<Sectors>,
     bytes: AtomicU64,
     /// Its pieces that some bin names.
@@ -63,12 +63,12 @@ impl Segments {
         end_min: u64,
         synced: Option<Synced>,
     ) -> Result<Self, DiskError> {
-        let mut all = BTreeMap::new();
+        let (mut all, files) = (BTreeMap::new(), OpenFiles::of(&folder));
         for entry in fs::read_dir(folder.path()).at(folder.path())? {
             let name = entry.at(folder.path())?.file_name();
             let digits = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
             if let Some(start) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()) {
-                all.insert(start, Arc::new(Segment::open(&folder, &sectors, start)?));
+                all.insert(start, Arc::new(Segment::open((&folder, &files), &sectors, start)?));
             }
         }
         let synced = synced.unwrap_or_default();
@@ -80,6 +80,7 @@ impl Segments {
             folder,
             sectors,
             all: RwLock::new(all),
+            files,
             gathered: Gathered::new(end),
             live_bytes,
             has_new_name,
@@ -151,13 +152,17 @@ impl Segments {
     /// The same, if that neither waits nor fails.
     pub fn read_at_hand(&self, piece: Piece) -> Option<Vec<u8>> {
         let segment = self.find(piece.at).filter(|_| !self.gathered.may_have(piece.at))?;
-        cached::read(&segment.file, piece.at - segment.start, piece.bytes as usize)
+        cached::read(&*segment.file.at_hand()?, piece.at - segment.start, piece.bytes as usize)
     }
 
     /// Says that these pieces will soon be read.
     pub fn ask_for(&self, pieces: impl IntoIterator<Item = Piece>) {
         for Piece { at, bytes } in pieces {
-            self.find(at).inspect(|it| cached::ask_for(&it.file, at - it.start, bytes));
+            if let Some(segment) = self.find(at)
+                && let Some(file) = segment.file.at_hand()
+            {
+                cached::ask_for(&file, at - segment.start, bytes);
+            }
         }
     }
 
@@ -187,8 +192,10 @@ impl Segments {
     }
 
     fn write(&self, segment: &Segment, at: u64, bytes: &[u8]) -> Result<(), DiskError> {
-        let write = || segment.file.write_all_at(bytes, at - segment.start).at(&segment.path);
+        let file = segment.file.get().map_err(as_failure)?;
+        let write = || file.write_all_at(bytes, at - segment.start).at(&segment.file.path);
         let written = self.reserve.back(&self.folder, write);
+        segment.file.pin(file);
         segment.is_unsynced.store(true, SeqCst);
         written
     }
@@ -207,8 +214,9 @@ impl Segments {
             |it: &&Arc<Segment>| it.is_unsynced.load(SeqCst) && it.is_unsynced.swap(false, SeqCst);
         let unsynced = Vec::from_iter(self.all.read().values().filter(is_unsynced).cloned());
         for segment in unsynced {
-            segment.file.sync_data().at(&segment.path)?;
-            check_name(&segment.path, &segment.file)?;
+            let (file, path) = (segment.file.unpin().map_err(as_failure)?, &segment.file.path);
+            file.sync_data().at(path)?;
+            check_name(path, &file)?;
         }
         if self.has_new_name.swap(false, SeqCst) { self.folder.sync() } else { Ok(()) }
     }
@@ -216,6 +224,7 @@ impl Segments {
     /// Deletes a segment. Those who are reading it can finish.
     pub fn remove(&self, segment: &Segment) -> Result<(), DiskError> {
         self.all.write().remove(&segment.start);
+        segment.file.detach();
         self.folder.remove(&name_of(segment.start))
     }
 
@@ -231,7 +240,8 @@ impl Segments {
         let segment = match last.filter(|last| last.end() == *end && last.bytes() < full_bytes) {
             Some(last) => last,
             None => {
-                let segment = Arc::new(Segment::open(&self.folder, &self.sectors, *end)?);
+                let segment =
+                    Arc::new(Segment::open((&self.folder, &self.files), &self.sectors, *end)?);
                 self.has_new_name.store(true, SeqCst);
                 self.all.write().insert(*end, segment.clone());
                 segment
@@ -244,14 +254,21 @@ impl Segments {
 }
 
 impl Segment {
-    fn open(folder: &Folder, sectors: &Arc<Sectors>, start: u64) -> Result<Self, DiskError> {
-        let path = folder.path().join(name_of(start));
-        let file = if folder.is_read_only { File::open(&path) } else { open_private(&path) };
-        // What lies beside a piece belongs to other bins.
-        let file = file.and_then(without_read_ahead).at(&path)?;
-        let bytes = AtomicU64::new(file.metadata().at(&path)?.len());
+    fn open(
+        (folder, files): (&Folder, &Arc<OpenFiles>),
+        sectors: &Arc<Sectors>,
+        start: u64,
+    ) -> Result<Self, DiskError> {
+        let (file, bytes) = SegmentFile::open(files, folder.path().join(name_of(start)))?;
         let (live_bytes, is_unsynced) = Default::default();
-        Ok(Self { start, file, path, sectors: sectors.clone(), bytes, live_bytes, is_unsynced })
+        Ok(Self {
+            start,
+            file,
+            sectors: sectors.clone(),
+            bytes: bytes.into(),
+            live_bytes,
+            is_unsynced,
+        })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -278,14 +295,21 @@ impl Segment {
     /// The `bytes` from position `at`, unchecked.
     fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let mut buffer = vec![0; bytes];
-        self.sectors.read(&self.file, &self.path, &mut buffer, at - self.start).map(|()| buffer)
+        self.sectors
+            .read(&*self.file.get()?, &self.file.path, &mut buffer, at - self.start)
+            .map(|()| buffer)
     }
 
     /// All bytes from position `at`, with zeros for those in bad sectors.
     pub fn read_to_end(&self, at: u64) -> Result<Vec<u8>, DiskError> {
         let bytes = (self.end() - at) as usize;
-        self.sectors.read_around_damage(&self.file, &self.path, bytes, at - self.start)
+        self.sectors.read_around_damage(&*self.file.get()?, &self.file.path, bytes, at - self.start)
     }
+}
+
+/// A file that goes amid writes has taken more with it than one bin's rows.
+fn as_failure(error: DiskError) -> DiskError {
+    if let DiskError::Damaged(why) = error { DiskError::Failed(why) } else { error }
 }
 
 fn name_of(start: u64) -> String {

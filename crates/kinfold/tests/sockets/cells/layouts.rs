@@ -141,6 +141,22 @@ async fn replaced_relays_stop_though_they_cannot_save_the_layout() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_command_says_why_a_relay_cannot_take_its_lock() {
+    let service = Service::start(1, 3).await;
+    block_layouts(&service, 2);
+    let (operator, (tell, mut told)) = (service.operator(), tokio::sync::watch::channel(false));
+    let progress = |what: &str| {
+        let has_cause = what.contains("relay-2 has failed") && what.contains("kept-layout.toml");
+        has_cause.then(|| tell.send(true));
+    };
+    tokio::select! {
+        biased;
+        _ = told.changed() => {}
+        ended = operator.carry_out(Goal::Renew(1), progress) => panic!("{:?}", ended.err()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn relays_that_cannot_save_a_later_layout_end_no_round_until_they_can() {
     let service = Service::start(1, 3).await;
     let blocked = [0, 1].map(|index| block_layouts(&service, index));

@@ -18,10 +18,10 @@ impl Mailboxes {
         entries: &[Entry],
         clock: &dyn Fn() -> Time,
     ) -> Result<Vec<JournalId>> {
-        if self.lacks_disk_room() {
+        if self.disk_room_bytes() == 0 {
             return refuse("the disks of its cell are full");
         }
-        if source == Source::Import && self.used_bytes() >= self.limits.total_bytes_max {
+        if self.room_bytes() == 0 {
             let why = "its cell is full: raise `total_bytes_max`, or add a cell";
             return Err(Error::Invalid(why.into()));
         }

@@ -17,6 +17,7 @@ mod new_disks;
 mod objects;
 mod overload;
 mod removals;
+mod room;
 mod rounds;
 mod slips;
 mod wholeness;

@@ -4,18 +4,30 @@ use super::*;
 use crate::layout::{Move, Stage};
 use crate::{Arrival, Revision, TwinLink};
 
-#[test]
-fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
+/// A relay amid the copy of a move from cell 0 to cell 1.
+fn relay_on(depot: StoreDepot, cell: crate::Cell, site: Site) -> Arc<Mailboxes> {
     let mut plan = Plan::in_turn(2, (0..6).map(|it| (PeerKey([it; 32]), format!("host-{it}:1"))));
     let partitions = vec!["7".to_owned().try_into().unwrap()];
     plan.moving = Some(Move { number: 2, partitions, from: 0, to: 1, stage: Stage::Copying });
     let layout = Layout::sign(2, plan, PeerKey([8; 32]), &SigningSecret::from_bytes([9; 32]));
-    let (layout, now) = (Arc::new(layout.unwrap()), Trio::new().now());
-    let relay = |cell, site| {
-        let depot = Box::new(StoreDepot::new(MemoryDisk::default().store()).unwrap());
-        let membership = Membership { layout: layout.clone(), cell, site };
-        Mailboxes::in_cell(depot, Limits::relay(), 1 << 20, 1, membership)
-    };
+    let membership = Membership { layout: Arc::new(layout.unwrap()), cell, site };
+    Mailboxes::in_cell(Box::new(depot), Limits::relay(), 1 << 20, 1, membership)
+}
+
+fn depot() -> StoreDepot {
+    StoreDepot::new(MemoryDisk::default().store()).unwrap()
+}
+
+#[test]
+fn a_new_relay_whose_disk_is_full_gives_up_the_copy() {
+    let (new, now) = (relay_on(depot().full_while(Arc::new(true.into())), 1, A), Trio::new().now());
+    new.tend(now).unwrap();
+    assert_eq!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Full));
+}
+
+#[test]
+fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
+    let (relay, now) = (|cell, site| relay_on(depot(), cell, site), Trio::new().now());
     let (new, mut links) = (relay(1, A), Vec::new());
     for site in [A, B] {
         assert_eq!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Unlinked));

@@ -84,6 +84,25 @@ fn a_twin_that_cannot_haul_stays_within_its_limit_and_takes_the_places_of_the_re
 }
 
 #[test]
+fn a_twin_hauls_the_bodies_that_came_in_one_page_with_places() {
+    let people = People::new(1);
+    let ((mut trio, bucket), (mut goods, head)) = (with_bucket(&people), chunks(&people, 22));
+    let last = goods.split_off(20);
+    trio.isolate(C);
+    trio.give(A, &people, goods);
+    trio.run(HAUL_MS);
+    bucket.state().is_down = true;
+    assert!(trio.upload(A, &people, last));
+    [A, B].into_iter().for_each(|site| trio.link(site, C));
+    trio.run(2_000);
+    assert!(trio.holds(C, &people, head));
+    bucket.state().is_down = false;
+    trio.run(2 * HAUL_MS);
+    let held = Site::ALL.map(|site| trio.relay(site).mailboxes().depot.held_bytes());
+    assert!(held.iter().all(|bytes| *bytes < CHUNK_BYTES as u64), "{held:?}");
+}
+
+#[test]
 fn a_warrant_does_not_ripen_while_a_twin_is_away() {
     let people = People::new(1);
     let (mut trio, bucket) = with_bucket(&people);

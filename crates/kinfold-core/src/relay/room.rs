@@ -1,0 +1,49 @@
+//! How much room a relay has. Uploads, the copy of a move, imports and restores all ask here.
+
+use super::Mailboxes;
+use crate::sync::Quota;
+
+impl Mailboxes {
+    /// Whether the disk itself has no room, whatever the limits allow.
+    pub fn is_disk_full(&self) -> bool {
+        self.depot.is_full()
+    }
+
+    /// Gives up the room that a nearly full disk keeps for freeing more, for a file that cannot wait.
+    pub fn spend_reserve(&self) -> crate::Result<()> {
+        Ok(self.depot.spend_reserve()?)
+    }
+
+    /// What it may still take from anyone but a twin.
+    pub(super) fn room_bytes(&self) -> u64 {
+        let by_limit = self.limits.total_bytes_max.saturating_sub(self.depot.held_bytes());
+        by_limit.min(self.disk_room_bytes())
+    }
+
+    pub(super) fn quota(&self) -> Quota<'_> {
+        match self.twins {
+            Some(_) => Quota::of_relay_in_cell(&self.limits, self.used_bytes()),
+            None => Quota::of_relay(&self.limits, self.used_bytes()),
+        }
+    }
+
+    /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
+    pub(super) fn used_bytes(&self) -> u64 {
+        let held_bytes = self.depot.held_bytes();
+        match self.disk_room_bytes() {
+            0 => held_bytes.max(self.limits.total_bytes_max),
+            _ => held_bytes,
+        }
+    }
+
+    /// What the disks have left, whatever the limits allow. A relay of a cell can show only what a twin has room for
+    /// too, so it stops before its own disk or theirs is full.
+    pub(super) fn disk_room_bytes(&self) -> u64 {
+        match &self.twins {
+            Some(twins) if twins.are_others_short() => 0,
+            Some(_) => self.depot.room_bytes(),
+            None if self.is_disk_full() => 0,
+            None => u64::MAX,
+        }
+    }
+}
