@@ -70,7 +70,7 @@ pub struct Call {
     pub phone: SigningSecret,
     /// What it has sent and received.
     pub counters: Counters,
-    /// Whether it dials again after `Elsewhere`, which a new layout or a fault causes. If not, that is an error.
+    /// Whether it dials again after `Elsewhere`, which any relay of a cell may say when it is late. If not, that is an error.
     pub dials_again: bool,
     session: Session,
     /// The journals that it has yet to fetch, and those of them that were answered `busy`.
@@ -216,6 +216,13 @@ impl Call {
     pub fn dial_rank(&self, luck: u8) -> DialRank {
         let has_receipts = matches!(self.gifts.first(), Some((_, Message::Statement(_))));
         DialRank::new(self.unsigned.is_empty() && !has_receipts && self.fetches.len() <= 1, luck)
+    }
+
+    /// It gives what `next` would, too. Another link may be served by a twin that has yet to get this call's gifts.
+    pub fn followed_by(mut self, next: Self) -> Self {
+        self.gifts.extend(next.gifts);
+        self.give(0);
+        self
     }
 
     /// The frames to send now. Times count from the start of the call.

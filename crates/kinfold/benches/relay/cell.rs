@@ -98,9 +98,7 @@ impl<'a> Cell<'a> {
         let (start, load) = (Instant::now(), &self.bench.load);
         for (turn, batch) in (0..bands as u64).chunks(BATCH_BANDS).into_iter().enumerate() {
             let calls = in_parallel(&mut batch.collect_vec(), |number| found(*number, facts).1);
-            let (foundings, saves) = calls.into_iter().map(|[one, next]| (one, next)).unzip();
-            load.make_all(&self.contact(turn % 2), foundings, PHONES);
-            (facts > 0).then(|| load.make_all(&self.contact(turn % 2), saves, PHONES));
+            load.make_all(&self.contact(turn % 2), calls, PHONES);
             eprint!("\r{}% filled in {:.0?} ", 100 * turn * BATCH_BANDS / bands, start.elapsed());
         }
         eprintln!();
@@ -109,7 +107,7 @@ impl<'a> Cell<'a> {
     /// Kills the relay on trial if it runs, starts it, and waits until it has confirmed a save as a sure one.
     fn try_start(&self, trial: &str, running: Option<Process>, visited: &[Band]) -> Process {
         let (load, is_over) = (&self.bench.load, &AtomicBool::new(false));
-        // A puppet saves without asking first, so only the relay that has confirmed its founding surely has that.
+        // A puppet saves without asking first, so it stays with the relay that has confirmed its founding.
         let new_band = |index: usize| {
             let (band, call) = Band::found(below(u64::MAX), JOURNALS);
             load.make(&self.contact(index % 2), call);
@@ -190,12 +188,12 @@ impl<'a> Cell<'a> {
     }
 }
 
-/// The calls found it, and give it so many facts for each journal on average. One in ten has 11 times those of the others.
-fn found(number: u64, facts: usize) -> (Band, [Call; 2]) {
+/// The call founds it, and gives it so many facts for each journal on average. One in ten has 11 times those of the others.
+fn found(number: u64, facts: usize) -> (Band, Call) {
     let (mut band, founding) = Band::found(number, JOURNALS);
     let saves =
         band.save(|journal| (facts * if journal % 10 == 9 { 11 } else { 1 }).div_ceil(2) as u64);
-    (band, [founding, saves])
+    (band, founding.followed_by(saves))
 }
 
 /// A guardian fetches and checks all facts, and gives newer receipts than any before.

@@ -47,16 +47,28 @@ impl From<Instant> for Pace {
 pub struct Load {
     pub runtime: Runtime,
     is_storming: AtomicBool,
+    dials_again: bool,
 }
 
 impl Load {
     pub fn new() -> Self {
-        Self { runtime: Runtime::new().unwrap(), is_storming: false.into() }
+        Self { runtime: Runtime::new().unwrap(), is_storming: false.into(), dials_again: false }
+    }
+
+    /// One whose calls dial again after `Elsewhere`, which a lone relay must never say.
+    pub fn of_cell() -> Self {
+        Self { dials_again: true, ..Self::new() }
+    }
+
+    /// Has `call` do so, if that is such a one.
+    pub fn prepare(&self, mut call: Call) -> Call {
+        call.dials_again |= self.dials_again;
+        call
     }
 
     /// Makes one call, and returns how long it took.
     pub fn make(&self, relay: &Contact, call: Call) -> Duration {
-        self.runtime.block_on(make(relay, call)).0
+        self.runtime.block_on(make(relay, self.prepare(call))).0
     }
 
     /// Makes the calls in order, `at_once` at a time.
@@ -66,6 +78,7 @@ impl Load {
         calls: Vec<Call>,
         at_once: usize,
     ) -> Vec<(Duration, Counters)> {
+        let calls = Vec::from_iter(calls.into_iter().map(|call| self.prepare(call)));
         let (calls, mut callers) = (Arc::new(Mutex::new(calls.into_iter())), JoinSet::new());
         self.is_storming.store(true, Relaxed);
         for _ in 0..at_once {
@@ -108,19 +121,25 @@ pub async fn make(relay: &Contact, call: Call) -> (Duration, Counters) {
 
 /// The same on a path that brings no more than `bytes_per_s`.
 pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Duration, Counters) {
-    let (start, credentials) = (Instant::now(), Credentials::new(&call.phone));
+    let pace = Pace { bytes_per_s, ..Pace::from(Instant::now()) };
+    let _socket = finish(relay, &mut call, pace).await;
+    (pace.start.elapsed(), call.counters)
+}
+
+/// Returns the link on which the call has come to its end.
+async fn finish(relay: &Contact, call: &mut Call, pace: Pace) -> Socket {
+    let credentials = Credentials::new(&call.phone);
     let (rank, mut failures) = (call.dial_rank(below(256) as u8), 0);
-    let pace = Pace { bytes_per_s, ..Pace::from(start) };
     loop {
         let pause = match dial(connect(&credentials, relay, rank)).await {
             Ok(mut socket) => {
-                let ended = converse(&mut socket, &mut call, pace, || {}).await;
+                let ended = converse(&mut socket, call, pace, || {}).await;
                 if ended.is_ok() && call.turned_away_ms().is_none() {
-                    return (start.elapsed(), call.counters);
+                    return socket;
                 }
                 assert!(!ended.as_ref().is_err_and(is_wrong_answer), "{ended:?}");
                 failures = 0;
-                pause_after_link(&mut call, start)
+                pause_after_link(call, pace.start)
             }
             Err(error) => pause_after_dial(&error, &mut failures),
         };
@@ -155,12 +174,9 @@ pub fn is_wrong_answer(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidInput
 }
 
-/// Makes a call on one link, which then stays open and idle for as long as the result is kept.
+/// Makes a call, whose last link then stays open and idle for as long as the result is kept.
 pub async fn hold(relay: &Contact, mut call: Call) -> AbortOnDropHandle<io::Result<()>> {
-    let credentials = Credentials::new(&call.phone);
-    let mut socket = connect(&credentials, relay, call.dial_rank(0)).await.unwrap();
-    converse(&mut socket, &mut call, Instant::now().into(), || {}).await.unwrap();
-    assert!(call.is_over(), "the relay has turned a phone away");
+    let mut socket = finish(relay, &mut call, Instant::now().into()).await;
     AbortOnDropHandle::new(tokio::spawn(async move {
         let mut pings = true;
         loop {

@@ -102,7 +102,7 @@ fn main() {
     if let Some(word) = arguments.first().filter(|word| ["cell", "backup"].contains(&word.as_str()))
     {
         let home = arguments.get(3).map_or(folder.path().into(), PathBuf::from);
-        let bench = Bench { home, cores: Vec::new(), load: Load::new() };
+        let bench = Bench { home, cores: Vec::new(), load: Load::of_cell() };
         let run = if word == "cell" { Bench::cell } else { Bench::backup };
         return run(
             &bench,
@@ -111,7 +111,7 @@ fn main() {
         );
     }
     if arguments.first().is_some_and(|word| word == "crowd") {
-        let bench = Bench { home: folder.path().into(), cores: Vec::new(), load: Load::new() };
+        let bench = Bench { home: folder.path().into(), cores: Vec::new(), load: Load::of_cell() };
         return bench.idle_crowd(count_or(cell::crowd::DEVICES));
     }
     let allowed = sched_getaffinity(None).unwrap();
@@ -124,7 +124,7 @@ fn main() {
     if let [word, guardians, program] = &arguments[..]
         && word == "burst"
     {
-        let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
+        let bench = Bench { home: folder.path().into(), cores, load: Load::of_cell() };
         return bench.burst(number(guardians), program.as_ref());
     }
     // In a brief run the relay and the load may share cores.

@@ -93,15 +93,13 @@ impl Phones {
     pub fn found(load: &Load, contacts: [Contact; SITES], count: usize, seed: u64) -> Arc<Self> {
         let found = |number: &mut u64| {
             let (mut band, founding) = Band::found(*number, JOURNALS);
-            let calls = [founding, band.save(|_| 5)];
+            let mut call = founding.followed_by(band.save(|_| 5));
+            call.dials_again = true;
             let relay = contacts[*number as usize % SITES].clone();
             let made = load.runtime.spawn(async move {
                 static PLACES: Semaphore = Semaphore::const_new(96);
                 let _place = PLACES.acquire().await;
-                for mut call in calls {
-                    call.dials_again = true;
-                    load::make(&relay, call).await;
-                }
+                load::make(&relay, call).await;
             });
             let places = (0..GUARDIANS).map(Some).chain([None]);
             let credentials = places.map(|it| Credentials::new(&band.phone(it))).collect();

@@ -60,9 +60,7 @@ impl Cell<'_> {
             move || {
                 let mut waits = Vec::new();
                 for turn in (0..JOURNALS).cycle() {
-                    let mut call = band.save(|journal| (journal == turn).into());
-                    call.dials_again = verb == "restore";
-                    waits.push(load.make(&contact, call));
+                    waits.push(load.make(&contact, band.save(|journal| (journal == turn).into())));
                     if is_over.load(Relaxed) {
                         break;
                     }

@@ -24,6 +24,8 @@ const CACHE_BYTES_EACH: usize = 2500;
 const SETTLE: Duration = Duration::from_millis(300);
 /// By then a commit that nobody waits for has let go of its mailboxes.
 const COMMITTED: Duration = Duration::from_millis(1500);
+/// A relay that has been late takes all its phones again after half a minute of calm.
+const PATIENCE: Duration = Duration::from_secs(600);
 
 impl Bench {
     pub fn idle_crowd(&self, devices: usize) {
@@ -67,34 +69,47 @@ impl Bench {
     ) -> Vec<Band> {
         let mut own = in_parallel(&mut Vec::from_iter(0..devices as u64), |number| {
             let (mut band, founding) = Band::found(u64::MAX - *number, 1);
-            self.load.make(contact, founding);
-            self.load.make(contact, band.save(|_| 1));
+            self.load.make(contact, founding.followed_by(band.save(|_| 1)));
             band
         });
         let mut wards =
             in_parallel(&mut Vec::from_iter(0..devices.div_ceil(10) as u64), |number| {
-                let (band, calls) = found(*number, FACTS);
-                calls.into_iter().for_each(|call| _ = self.load.make(contact, call));
+                let (band, call) = found(*number, FACTS);
+                self.load.make(contact, call);
                 band
             });
-        let mut each = |calls| self.heap_of_each(&mut relay, contact, calls);
-        let device = each(own.iter_mut().map(|it| it.wake(0, 1)).collect());
-        let guardian = each(wards.iter_mut().map(|it| it.fetch(0)).collect());
+        let mut each = |bands: &mut [Band], call: fn(&mut Band) -> Call| {
+            let start = Instant::now();
+            loop {
+                let calls = bands.iter_mut().map(|band| self.load.prepare(call(band))).collect();
+                match self.heap_of_each(&mut relay, contact, calls) {
+                    Some(bytes) => break bytes,
+                    None => assert!(start.elapsed() < PATIENCE, "{name} never serves all links"),
+                }
+            }
+        };
+        let device = each(&mut own, |it| it.wake(0, 1));
+        let guardian = each(&mut wards, |it| it.fetch(0));
         println!("{name}: {device} bytes for an idle device, {guardian} for an idle guardian");
         wards
     }
 
-    /// What the relay frees as each link ends, after its call and a rest.
-    fn heap_of_each(&self, relay: &mut Process, contact: &Contact, calls: Vec<Call>) -> u64 {
+    /// What the relay frees as each link ends, after its call and a rest. That cannot be told if a twin serves some.
+    fn heap_of_each(
+        &self,
+        relay: &mut Process,
+        contact: &Contact,
+        calls: Vec<Call>,
+    ) -> Option<u64> {
         let count = calls.len() as u64;
         let holding = stream::iter(calls).map(|call| hold(contact, call)).buffer_unordered(PHONES);
         let sockets: Vec<_> = self.load.runtime.block_on(holding.collect());
         std::thread::sleep(COMMITTED);
         let held_bytes = relay.heap_bytes();
-        assert_eq!(relay.read().counters.links, count);
+        let serves_all = relay.read().counters.links == count;
         drop(sockets);
         await_no_links(relay);
-        (held_bytes - relay.heap_bytes()) / count
+        serves_all.then(|| (held_bytes - relay.heap_bytes()) / count)
     }
 }
 

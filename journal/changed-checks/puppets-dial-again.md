@@ -1,0 +1,11 @@
+# The benchmarks on cells let puppets dial again
+
+This has had no second reading.
+
+Since [a late relay makes way](../who-serves.md), a busy machine can have any relay of a cell say `Elsewhere`. `relay cell` and `relay backup` both failed for that in one run of CI.
+
+| Check | Was | Is |
+| --- | --- | --- |
+| `relay cell`, `backup`, `crowd` and `burst` | `Elsewhere` or `Missed` was an error in most calls. | Their puppets dial again and repeat their gifts, as phones do. Each fetched byte is still checked. The other benchmarks of a lone relay still fail on either word. `tests/node/forwarding.rs` checks on a simulated clock that a sound cell sends nobody elsewhere. |
+| The filling of `cell`, `backup`, `crowd` and `ceiling` | One call founded a band, and a second gave its facts to the same address. | One call does both. A puppet gives without asking first, and the second link could be served by a twin that lacked the founding. |
+| `relay crowd` | It failed unless the dialled relay served all idle links. | It takes a reading only when that is so, and makes the links again until then. It fails after ten minutes. |
