@@ -12,6 +12,7 @@ Only silence moved phones. And that moved too many: under overload, a relay whos
 - A front gives a leg to the first relay whose share has that phone, and otherwise to its own site's. The slow relay's own front does so too, so a phone that dials it is served by a twin.
 - A late relay says `Elsewhere` to a phone that it has kept waiting for 0.5 s or has refused, if a twin's share has that phone. It sheds 2,048 journals a second at most.
 - Silent twins send all phones elsewhere only if neither is heard on its trunk, or one says that it has room for all.
+- A relay whose disk hangs still takes dials while a twin serves, since its front needs no disk.
 - `/health` fails while a relay is late and a twin has a share.
 
 A relay of 1f96463d is told only that the late relay does not serve, and always seems to have room for all itself.
@@ -33,7 +34,7 @@ None of these was built.
 
 ## Measured
 
-The benchmark `ceiling` with `site=up load=steady rate=3000 seconds=22 mailboxes=30000`, four cores for each relay. From the third second, the relay that 40% of phones dial was stopped for 70 ms of each 100. One run each.
+The benchmark `ceiling` with `site=up load=steady rate=3000 seconds=22 mailboxes=30000`, four cores for each relay, on builds from before [loans](../crates/kinfold-core/src/relay/twins/loans.rs). From the third second, the relay that 40% of phones dial was stopped for 70 ms of each 100. One run each.
 
 | | Before | After |
 | --- | --- | --- |
@@ -43,6 +44,21 @@ The benchmark `ceiling` with `site=up load=steady rate=3000 seconds=22 mailboxes
 | `busy` a second | 250 to 1,240 | 0 |
 
 It shed 273 phones in three seconds, and then 0 to 6 a second as it tried a share again.
+
+Overload of the whole cell should move nobody. Two more pairs of runs, of 16 s, had other programs on the same cores, so only the redials say much:
+
+| | Saves within 3 s, before and after | Guardians | Redials |
+| --- | --- | --- | --- |
+| All three stopped for 70 ms of each 100 | 95.1%, 94.5% | 16%, 24% | 15, 85 |
+| A site killed, two cores each, 6,000 saves a second | 59.6%, **53.8%** | 43%, **35%** | 0, 85 |
+
+Neither had a redial in its last five seconds. The second may show a real cost: with links of 3 s, a relay that is late first gives all its new legs to a twin that is about to be.
+
+**One slow disk.** Seven real phones woke for 25 s beside steady saves, and one of them dialled only the slow relay. With syncs of 0.1, 0.5 and 1 s no wake failed, and the slowest took 0.6, 1.7 and 1.2 s.
+With 3, 8 and 30 s that one phone failed: a commit may have several syncs, and a relay refused all dials once it had taken 10 s. We had overlooked that a front needs no disk.
+With that mended, none of 3,689 wakes failed in eight runs of 35 s, and the slowest took 1.23 s. Two of those runs had one and two twins of 1f96463d.
+
+Slow links between sites were not measured.
 
 ## What it costs
 

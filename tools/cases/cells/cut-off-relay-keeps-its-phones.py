@@ -21,8 +21,10 @@ from cell import (
     dial_only,
     found_family,
     init,
+    journal_of,
     log,
     own_settings,
+    partition_of,
     service,
     summary,
     try_start,
@@ -40,11 +42,13 @@ for name in names:
         log(name),
     )
 need(becomes_whole(), "the cells are whole")
-need(
-    service("balance", "--empty", "1").returncode == 0 and becomes_whole(),
-    "cell 0 has all journals",
-)
 found_family()
+# Cell 1 keeps partitions, or it would not count as a cell that a0 reaches.
+partition = partition_of(journal_of("ann"))
+need(
+    service("move", f"{partition}-{partition}", "--to", "0").returncode == 0 and becomes_whole(),
+    "cell 0 has the journal",
+)
 
 # One machine loses its route to the other sites. Site a dials all those connections. The control cuts it from a1 too.
 ports = ", ".join(

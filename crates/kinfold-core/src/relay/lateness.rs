@@ -114,7 +114,7 @@ impl Mailboxes {
     }
 
     /// The larger of its twins' shares, unless neither is known to serve.
-    fn twins_share(&self, now: Time) -> Option<Share> {
+    pub(super) fn twins_share(&self, now: Time) -> Option<Share> {
         self.forwarder()?.twins_share(now)
     }
 }

@@ -259,9 +259,10 @@ impl Mailboxes {
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd
-    /// or the disk hangs.
+    /// or the disk hangs with no twin to forward to.
     pub fn takes_dial(&self, rank: DialRank, now: Time) -> bool {
-        !self.is_disk_hung(now) && self.line.takes_dial(rank, now.monotonic_ms)
+        (!self.is_disk_hung(now) || self.twins_share(now).is_some())
+            && self.line.takes_dial(rank, now.monotonic_ms)
     }
 
     /// Counts since the relay was opened.

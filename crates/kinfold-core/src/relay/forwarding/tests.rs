@@ -283,6 +283,18 @@ fn a_relay_that_reaches_only_its_own_site_calls_no_cell_lost() {
 }
 
 #[test]
+fn a_relay_that_misses_only_its_twins_does_not_call_its_own_cell_lost() {
+    let mut rig = Rig::new();
+    let (near, far) = (rig.forwarders[0].clone(), &rig.forwarders[4]);
+    let trunk = Trunk::new(&near, (&far.own, &far.layout(), crate::Revision::OWN), None);
+    trunk.receive(&[4, 1]);
+    near.send_phones_away();
+    near.tend(rig.now);
+    rig.now.monotonic_ms += LOST_AFTER_MS;
+    assert!(near.unserved_cells(rig.now) == [0] && near.why_unserved(0, rig.now) == Unserved::Here);
+}
+
+#[test]
 fn a_visit_that_takes_nothing_stops_its_phone_and_no_other() {
     let mut rig = Rig::new();
     let large =

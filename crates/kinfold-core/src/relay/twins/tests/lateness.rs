@@ -93,6 +93,22 @@ fn a_relay_with_a_slow_disk_costs_a_phone_a_second_and_takes_phones_back_by_degr
 }
 
 #[test]
+fn a_relay_whose_disk_hangs_takes_dials_for_as_long_as_a_twin_serves() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    cell.0.relay(A).sync_delay_ms = 100 * CELL_WAIT_MS;
+    cell.0.give(B, &people, [save(&people, 0, None, 1).0]);
+    cell.run(6 * CELL_WAIT_MS);
+    let phone = cell.0.give(A, &people, [save(&people, 1, None, 2).0]);
+    cell.run(MOMENT_MS);
+    let (now, relay) = (cell.0.now(), cell.0.relay(A).mailboxes().clone());
+    assert!(cell.0.is_confirmed(phone) && relay.is_disk_hung(now));
+    assert!(relay.takes_dial(crate::DialRank(0), now));
+    [B, C].into_iter().for_each(|twin| cell.0.relay(A).trunk_down(key_of(twin)));
+    assert!(!relay.takes_dial(crate::DialRank(0), now));
+}
+
+#[test]
 fn a_late_relay_sheds_the_phones_that_it_keeps_waiting_at_a_bounded_pace() {
     let mut cell = Fronted::with(&People::new(1));
     cell.0.relay(A).sync_delay_ms = 1_500;
