@@ -51,7 +51,13 @@ async def found_all():
         for guardian in guardians:
             await owner.admit((await guardian.accept(invitation)).text)
         await owner.found(kinfold.Holders(guardians=[it.key() for it in guardians]), [])
-        return await sync(owner, 30) or await sync(owner, 30)
+        if await sync(owner, 30):
+            return True
+        # A genesis that was given twice may not be new, and then only guardians can say that nothing was lost.
+        for _ in range(2):
+            for guardian in guardians:
+                await sync(guardian, 30)
+        return await sync(owner, 30)
 
     return await count(found, range(COUNT), 8)
 

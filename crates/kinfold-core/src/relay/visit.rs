@@ -66,6 +66,7 @@ pub struct Visit {
     /// Whether anything was refused for the load since its frames were last taken.
     was_refused: bool,
     has_saved: bool,
+    has_given_genesis: bool,
     has_fetched_backlog: bool,
     used_ms: u64,
     is_over: bool,
@@ -133,6 +134,7 @@ impl Visit {
             backlogs: BTreeSet::new(),
             was_refused: false,
             has_saved: false,
+            has_given_genesis: false,
             has_fetched_backlog: false,
             used_ms: now_ms,
             is_over: false,
@@ -180,6 +182,7 @@ impl Visit {
             let is_backlog = batch.0.is_some_and(|id| self.backlogs.contains(&id));
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
+            self.has_given_genesis |= batch.1.iter().any(is_genesis);
             let (id, messages) = batch;
             self.line_up(Arrived { id, messages, is_hurried, offset }, threshold, now);
         }
@@ -316,9 +319,11 @@ impl Visit {
     }
 
     /// Whether the phone is kept waiting here, and may go to a twin. One that only listens costs little, and stays.
+    /// So does a founder until it is refused, since it can give its genesis as new only once.
     fn is_shed(&mut self, now: Time) -> bool {
+        let waiting_ms = self.waiting_ms().filter(|_| !self.has_given_genesis);
         let is_kept_waiting = std::mem::take(&mut self.was_refused)
-            || self.waiting_ms().is_some_and(|since_ms| since_ms + LONG_MS <= now.monotonic_ms);
+            || waiting_ms.is_some_and(|since_ms| since_ms + LONG_MS <= now.monotonic_ms);
         let journals = self.channels.len().max(self.held.refused_count());
         is_kept_waiting && !self.is_over && self.relay.sheds(self.session.peer, journals, now)
     }
@@ -383,4 +388,8 @@ impl Drop for Visit {
         }
         lock(&relay.counters).add(self.counters);
     }
+}
+
+fn is_genesis(message: &Message) -> bool {
+    matches!(message, Message::Commit(0, _))
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::{Arrived, Visit};
+use super::{Arrived, Visit, is_genesis};
 use crate::relay::CELL_WAIT_MS;
 use crate::relay::lateness::LONG_MS;
 use crate::relay::line::door::{Entry, Errand, Threshold};
@@ -159,7 +159,7 @@ impl Visit {
 /// Whether its handling decides anything from what the mailbox holds. A genesis does: whether the journal is new here.
 fn needs_round(message: &Message) -> bool {
     use Message::{Disown, Full, NeedsUpgrade, Pass};
-    matches!(message, Message::Commit(0, _))
+    is_genesis(message)
         || !(message.is_goods()
             || matches!(message, Disown(_) | Pass(_) | Full { .. } | NeedsUpgrade(_)))
 }

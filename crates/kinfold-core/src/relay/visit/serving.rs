@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::MutexGuard;
 
 use super::uploading::Next;
-use super::{Arrived, Blocking, PUT_OFF_BYTES_MAX, Visit};
+use super::{Arrived, Blocking, PUT_OFF_BYTES_MAX, Visit, is_genesis};
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::relay::cache::Shared;
 use crate::relay::held::{Cause, Part};
@@ -144,7 +144,6 @@ impl Visit {
             return Ok(None);
         };
         // What was refused may have said that the journal is not new.
-        let is_genesis = |message: &Message| matches!(message, Message::Commit(0, _));
         if self.held.is_refused(id) && batch.messages.iter().any(is_genesis) {
             self.refuse(id, UNREACHED_MS);
             return Ok(None);

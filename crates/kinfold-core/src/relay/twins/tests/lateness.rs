@@ -120,6 +120,17 @@ fn a_late_relay_sheds_the_phones_that_it_keeps_waiting_at_a_bounded_pace() {
 }
 
 #[test]
+fn a_late_relay_keeps_a_founder_whose_genesis_it_can_still_confirm() {
+    let (mut cell, people) = (Fronted::with(&People::new(1)), People::new(2));
+    cell.0.relay(A).sync_delay_ms = 1_200;
+    let genesis = Message::Commit(0, Box::new(Beginning::Genesis(people.genesis.clone())));
+    let (founder, others) = (cell.0.give(A, &people, [genesis]), cell.crowd(1));
+    cell.run(2 * CELL_WAIT_MS);
+    assert_eq!([&[founder][..], &others].map(|it| cell.count_sent_off(it)), [0, 1]);
+    assert!(cell.0.is_confirmed(founder));
+}
+
+#[test]
 fn while_all_three_are_slow_nobody_moves() {
     let people = People::new(1);
     let mut cell = Fronted::with(&people);
