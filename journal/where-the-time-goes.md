@@ -8,6 +8,7 @@ The main job is `scenarios/machines/peak.toml`, the peak of 20 million people. O
 | 2. Where does the time go at full size, with no fault? | Six times that |
 | 3. Do the changes end the overload at a site's return, and the wait of 17 s? Neither shows on one machine. | As the first |
 | 4. Where does the time go at full size afterwards, and through both faults? | As the second |
+| 6. Were the late saves at a lost site those of guardians who had been sent off? One cell does not show it. | As the second, with only the two faults |
 | 5. Does a cell take its share of the storm with a site away? | One cell, 30 forwarders and 24 machines of phones |
 
 ## Before the work on speed: 431e1106

@@ -336,10 +336,12 @@ pub(crate) const FORMER_GENERATIONS_MAX: usize = 64;
 /// The waits for a quorum that a relay times in one journal. Further saves are timed once there is room, from the last
 /// start.
 pub(crate) const QUORUM_WAITS_MAX: usize = 8;
-/// The links that may wait for each place in a relay's line. With more, one is refused.
+/// The wakes that may wait for each place in a relay's line. With more, one is refused.
 pub(crate) const PLACE_WAITERS_MAX: usize = 32;
-/// The links that may stay for each place after they were refused. Further ones are closed.
+/// Those that may stay for each place after they were refused. Further links are closed.
 pub(crate) const PLACE_REFUSED_MAX: usize = 64;
+/// In a service, a link for each cell counts as one wake, up to this many. A guardian has few more wards than that.
+pub(crate) const WAKE_LINKS_MAX: usize = 16;
 /// As many questions may wait for a cell's rounds as have passed in the last second, within these. Further ones hear `busy`.
 pub(crate) const DOOR_QUESTIONS_MIN: usize = 64;
 pub(crate) const DOOR_QUESTIONS_MAX: usize = 1 << 17;

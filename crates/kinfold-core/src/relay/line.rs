@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use super::lock;
-use crate::limits::{PLACE_REFUSED_MAX, PLACE_WAITERS_MAX};
+use crate::limits::{PLACE_REFUSED_MAX, PLACE_WAITERS_MAX, WAKE_LINKS_MAX};
 use crate::sync::{BUSY_MS, Gate, TURN_MS};
 use crate::{DialRank, PeerKey};
 
@@ -55,6 +55,8 @@ struct State {
     /// Those that wait for a place, and those that also wait for room in the gate.
     waiting: [BTreeMap<Position, Option<Waker>>; 2],
     refused: usize,
+    /// The other cells of its service. A guardian has a link to each, so a link brings only its share of a wake.
+    other_cells: usize,
     /// When all phones that were sent off so far would have been, at the pace that is allowed.
     sent_off_us: u64,
     /// Since when there has been more work than places.
@@ -113,6 +115,15 @@ impl Line {
         Arc::new(Self { door, gate, places: places.max(1), is_of_service, state })
     }
 
+    pub fn note_cells(&self, count: usize) {
+        lock(&self.state).other_cells = count.saturating_sub(1);
+    }
+
+    /// How many links bring so many `wakes` for each place.
+    fn links_of(&self, state: &State, wakes: usize) -> usize {
+        wakes * self.places * (1 + state.other_cells).min(WAKE_LINKS_MAX)
+    }
+
     pub fn takes_dial(&self, rank: DialRank, now_ms: u64) -> bool {
         let ahead_us = lock(&self.state).sent_off_us.saturating_sub(now_ms * 1000);
         u64::from(rank.0) + ahead_us * 256 / AHEAD_US_MAX < 256
@@ -142,7 +153,8 @@ impl Line {
             let number = tell(first.remove_entry());
             state.called.insert(number);
         }
-        if state.waiting.iter().map(BTreeMap::len).sum::<usize>() > PLACE_WAITERS_MAX * self.places
+        if state.waiting.iter().map(BTreeMap::len).sum::<usize>()
+            > self.links_of(state, PLACE_WAITERS_MAX)
         {
             let lasts = state.waiting.iter_mut().filter_map(BTreeMap::last_entry);
             lasts.max_by_key(|it| *it.key()).map(|last| tell(last.remove_entry()));
@@ -236,7 +248,8 @@ impl Ticket {
         }
         self.leave(&mut state);
         self.until_ms = None;
-        let is_crowd = !self.is_refused && state.refused >= PLACE_REFUSED_MAX * line.places;
+        let is_crowd =
+            !self.is_refused && state.refused >= line.links_of(&state, PLACE_REFUSED_MAX);
         self.set_refused(&mut state, !is_crowd);
         let is_first = line.is_of_service && self.refused.is_none();
         self.refused.get_or_insert((now_ms, false));

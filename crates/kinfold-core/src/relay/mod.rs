@@ -173,8 +173,10 @@ impl Mailboxes {
         places: usize,
     ) -> Self {
         let gate = Arc::new(Gate::new(&limits));
+        let line = line::Line::new(gate.clone(), places, twins.is_some());
+        twins.iter().for_each(|it| line.note_cells(it.membership().layout.busy_cells().len()));
         Self {
-            line: line::Line::new(gate.clone(), places, twins.is_some()),
+            line,
             gate,
             budget: budget::Budget::new(BUDGET_BYTES_MAX),
             outbound: budget::Budget::new(

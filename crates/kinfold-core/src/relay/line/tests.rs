@@ -317,3 +317,20 @@ fn a_service_serves_the_worst_rank_whole_at_its_second_try() {
     drop(second);
     assert_eq!(unlucky.ask(Need::Send, 4_100), Verdict::Go);
 }
+
+#[test]
+fn a_burst_that_one_cell_keeps_is_no_crowd_for_six_at_the_same_share() {
+    use crate::limits::{PLACE_REFUSED_MAX, PLACE_WAITERS_MAX};
+    let sent_off = |cells: usize, links: usize| {
+        let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1, true);
+        line.note_cells(cells);
+        let ticket = |it| Ticket::new(&line, (PeerKey::default(), DialRank(128)), it as u64, None);
+        let mut tickets = Vec::from_iter((0..links).map(ticket));
+        let verdicts = tickets.iter_mut().map(|it| it.ask(Need::Look, 0));
+        verdicts.filter(|it| matches!(it, Verdict::Refused { is_crowd: true, .. })).count()
+    };
+    let kept = PLACE_WAITERS_MAX + PLACE_REFUSED_MAX;
+    // One more has the place.
+    assert_eq!([sent_off(1, kept + 1), sent_off(6, 6 * kept + 1)], [0, 0]);
+    assert_eq!([sent_off(1, kept + 2), sent_off(6, 6 * kept + 2)], [1, 1]);
+}

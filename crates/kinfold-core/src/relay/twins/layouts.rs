@@ -18,7 +18,7 @@ impl Membership {
 }
 
 impl Twins {
-    pub(super) fn membership(&self) -> Membership {
+    pub fn membership(&self) -> Membership {
         self.membership.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
@@ -51,6 +51,7 @@ impl Mailboxes {
                 state.awaited_at = self.tick();
             }
             membership.layout = layout.clone();
+            self.line.note_cells(layout.busy_cells().len());
             state.enter(&membership);
             drop(membership);
             self.review_twins(twins, &mut state, now);
