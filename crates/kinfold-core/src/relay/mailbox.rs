@@ -29,7 +29,7 @@ use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sign_in::LOOK_UP_GENERATION;
 use crate::sync::{
-    Access, Arrivals, Intake, Push, Reader, Session, answer, is_source, named_phones,
+    Access, Arrivals, Intake, Push, Reader, Review, Session, answer, is_source, named_phones,
     proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, OpenGaps, Stamp, Witness};
@@ -104,6 +104,8 @@ pub(super) struct Caller<'a> {
     /// In a cell: the link's last question about this journal.
     pub passed: Option<Passed>,
     pub opened_at: Tick,
+    /// That of its first answer, which the goods behind the question may withdraw.
+    pub answered_under: Option<Clearance>,
 }
 
 /// A journal as it was before it took some goods.
@@ -296,6 +298,7 @@ impl Mailbox {
         (listener.is_live, listener.is_asked, listener.must_ask) = (ask.is_live, false, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
+        caller.answered_under.get_or_insert_with(|| listener.clearance.clone());
         caller.inbox.forget_change(self.id);
         caller.session.parked.retain(|(id, _)| *id != self.id);
         if is_banned || self.lacks_pass((journal, rows), relay)? {
@@ -713,11 +716,13 @@ impl Mailbox {
         // What waits for a round may have that statement, which now no disk will ever sync.
         let has_voided = is_in_cell && news.iter().any(|news| matches!(news, News::Voided));
         for Listener { inbox, reader, clearance, must_ask, .. } in &mut self.listeners {
-            let access = reader.access;
-            let has_risen = may_change_access && reader.review(journal, rows)?;
+            let Review { has_risen, has_fallen, has_new_removal } =
+                if may_change_access { reader.review(journal, rows)? } else { Review::default() };
             let is_caller = caller.is_some_and(|caller| Arc::ptr_eq(inbox, caller.inbox));
-            *must_ask |= has_risen || has_voided || (has_committed && is_caller);
-            if has_voided || (is_in_cell && reader.access < access) {
+            // What waits may have a save that is later than the proposal, and must not travel ahead of it (R11).
+            let is_overtaken = is_in_cell && has_new_removal && !is_caller && clearance.is_in_use();
+            *must_ask |= has_risen || has_voided || is_overtaken || (has_committed && is_caller);
+            if has_voided || is_overtaken || (is_in_cell && has_fallen) {
                 clearance.withdraw();
             }
         }

@@ -27,6 +27,18 @@ pub(crate) struct Reader {
     is_trusted: bool,
     /// It was leaving at the last review, and so must be told when it can have facts again.
     was_leaving: bool,
+    /// The removals that were open then.
+    removals: Box<[Slot]>,
+}
+
+/// How that has changed since it was last worked out.
+#[derive(Default)]
+pub(crate) struct Review {
+    pub has_risen: bool,
+    /// Its access is lower, or it has begun to leave.
+    pub has_fallen: bool,
+    /// A further proposal must reach it before any fact.
+    pub has_new_removal: bool,
 }
 
 /// The open removals of devices, which decide who gets a journal's facts (R11).
@@ -74,7 +86,11 @@ impl Removals {
     /// The statements that must reach `peer` before any fact, or `None` if it gets no facts.
     pub(super) fn before_facts_to(&self, journal: &Journal, peer: PeerKey) -> Option<Vec<Slot>> {
         let is_withheld = self.is_unproposed || self.is_leaving(journal, peer);
-        (!is_withheld).then(|| self.proposed.iter().map(|it| it.slot).collect())
+        (!is_withheld).then(|| self.slots().collect())
+    }
+
+    fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.proposed.iter().map(|it| it.slot)
     }
 
     /// Whether a device proposes the removal of `phone`, and `phone` does not propose that one's. So an owner
@@ -103,13 +119,15 @@ impl Reader {
             claimed: None,
             is_trusted: false,
             was_leaving: false,
+            removals: Box::default(),
         };
         reader.review(journal, rows)?;
         Ok(reader)
     }
 
     pub fn of_relay(peer: PeerKey) -> Self {
-        Self { peer, access: Access::Full, claimed: None, is_trusted: true, was_leaving: false }
+        let (claimed, was_leaving, removals) = Default::default();
+        Self { peer, access: Access::Full, claimed, is_trusted: true, was_leaving, removals }
     }
 
     /// Lets the peer read the commits, if `request` is its own for this journal.
@@ -130,14 +148,20 @@ impl Reader {
         Ok(())
     }
 
-    /// Works out its access again, and says whether that rose.
-    pub fn review(&mut self, journal: &Journal, rows: &mut Rows) -> Result<bool> {
+    /// Works out its access again.
+    pub fn review(&mut self, journal: &Journal, rows: &mut Rows) -> Result<Review> {
         let before = self.access;
         // A peer that had any access may still learn why it lost the rest.
         self.access = self.earned(journal, rows)?.max(before.min(Access::Commits));
-        let is_leaving = Removals::of(journal, rows)?.is_leaving(journal, self.peer);
-        let is_back = std::mem::replace(&mut self.was_leaving, is_leaving) && !is_leaving;
-        Ok(self.access > before || is_back)
+        let open = Removals::of(journal, rows)?;
+        let is_leaving = open.is_leaving(journal, self.peer);
+        let was_leaving = std::mem::replace(&mut self.was_leaving, is_leaving);
+        let known = std::mem::replace(&mut self.removals, open.slots().collect());
+        Ok(Review {
+            has_risen: self.access > before || (was_leaving && !is_leaving),
+            has_fallen: self.access < before || (is_leaving && !was_leaving),
+            has_new_removal: open.slots().any(|slot| !known.contains(&slot)),
+        })
     }
 
     fn earned(&self, journal: &Journal, rows: &mut Rows) -> Result<Access> {

@@ -21,7 +21,7 @@ mod transfer;
 mod twin_intake;
 mod versions;
 
-pub(crate) use self::access::{Access, Reader, Removals};
+pub(crate) use self::access::{Access, Reader, Removals, Review};
 pub(crate) use self::chunks::{
     Sender, chunks_to_send, is_recovering, lacks_a_copy, note_needed, owes_lost_bodies, unwanted,
 };

@@ -58,7 +58,7 @@ impl Net {
     ) -> Result<()> {
         let topic = self.topics.get_mut(&journal.id);
         for channel in topic.into_iter().flat_map(|topic| &mut topic.channels) {
-            if channel.reader.review(journal, &mut env.rows)? {
+            if channel.reader.review(journal, &mut env.rows)?.has_risen {
                 channel.owe_change();
                 (channel.reader.access == Access::Full).then(|| channel.doubt());
             }

@@ -74,13 +74,18 @@ pub(in crate::relay) enum Share {
 }
 
 /// A listener's leave to be sent what was written for it as a member. A round may yet bring word that it is none,
-/// or a commit that voids some of that.
+/// a proposed removal, or a commit that voids some of that.
 #[derive(Clone, Default)]
 pub(in crate::relay) struct Clearance(Arc<AtomicBool>);
 
 impl Clearance {
     pub fn is_withdrawn(&self) -> bool {
         self.0.load(SeqCst)
+    }
+
+    /// Whether anything that was written under it has yet to leave.
+    pub(super) fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
     }
 
     /// What is left of the `access` that the listener had.

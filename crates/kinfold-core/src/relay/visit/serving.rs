@@ -223,10 +223,20 @@ impl Visit {
         let takes_backlog = ticket.may(Need::Load) || !relay.gate.is_behind(now.monotonic_ms);
         let busy_before = counters.busy_sent;
         let (passed, opened_at) = (self.questions.last_passed(id), self.opened_at);
-        let caller =
-            &mut Caller { relay, now, inbox, session, counters, takes_backlog, passed, opened_at };
+        let caller = &mut Caller {
+            relay,
+            now,
+            inbox,
+            session,
+            counters,
+            takes_backlog,
+            passed,
+            opened_at,
+            answered_under: None,
+        };
         let attempt = Attempt::begin(relay, id, now);
         let served = work(mailbox, caller);
+        let answered_under = caller.answered_under.take();
         attempt.judge(&served);
         if mailbox.is_readable_by(inbox) {
             self.holding.note_readable(id);
@@ -240,8 +250,8 @@ impl Visit {
         let Err(error) = served else {
             if let Some(said) = said {
                 let (stake, news) = (mailbox.stake(), Vec::new());
-                let (clearance, is_watched) = (mailbox.clearance(inbox), false);
-                let part = Part { said, stake, clearance, cause, news, is_watched };
+                let clearance = answered_under.or_else(|| mailbox.clearance(inbox));
+                let part = Part { said, stake, clearance, cause, news, is_watched: false };
                 held.add(session, id, part);
             }
             // Or the one thread that commits would have to save every mailbox.

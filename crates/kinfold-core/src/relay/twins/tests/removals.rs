@@ -97,3 +97,65 @@ fn a_receipt_that_a_commit_has_voided_before_any_sync_is_shown_to_nobody() {
     assert_eq!([listener, asker].map(|phone| trio.has_heard(phone, is_it)), [false; 2]);
     assert!(trio.has_heard(listener, |it| matches!(it, Message::Changed(_))));
 }
+
+/// That to remove the first device.
+fn proposal(people: &People) -> Vec<Message> {
+    let [_, (_, proposal), _] = removals(people);
+    proposal
+}
+
+/// Whether the phone has heard the fact, but not the proposal before it.
+fn lacks_proposal_before(trio: &Trio, people: &People, phone: Phone, head: Head) -> bool {
+    let is_proposal =
+        |it: &Message| matches!(it, Message::Statement(it) if matches!(it.body, Body::Proposal(_)));
+    let mut before = trio.phones[phone.0].heard.iter().take_while(|it| !is_proposal(it));
+    before.any(|it| it.run().is_some_and(|it| it.ids(people.id).contains(&head.fact)))
+}
+
+#[test]
+fn a_push_is_not_sent_once_its_round_has_brought_a_proposed_removal() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 1, None, 1));
+    let (thief, honest) = (trio.ask(C, &people, device(&people, 0)), trio.fetch(C, &people));
+    trio.isolate(C);
+    assert!(trio.upload(A, &people, proposal(&people)));
+    let owner = trio.give(C, &people, [goods]);
+    trio.run(MOMENT_MS);
+    trio.rejoin(C);
+    trio.run(MOMENT_MS);
+    assert!(trio.is_confirmed(owner) && !trio.was_shown(thief, &people, head));
+    // A guardian would pass the save on.
+    assert!(trio.has_heard(honest, |it| matches!(it, Message::Changed(_))));
+    trio.say(honest, people.id, [question()]);
+    trio.run(MOMENT_MS);
+    assert!(trio.was_shown(honest, &people, head));
+    assert!(!lacks_proposal_before(&trio, &people, honest, head));
+}
+
+#[test]
+fn an_answer_is_not_sent_once_its_round_has_brought_a_proposed_removal() {
+    let people = People::new(1);
+    let thief = device(&people, 0);
+    let leaks =
+        [(thief, false), (thief, true), (guardian(&people, 0), false)].map(|(key, gives)| {
+            let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 1, None, 1));
+            trio.cut(A, C);
+            trio.stall(B, C);
+            let asker = trio.dial(C, key);
+            let behind = proposal(&people).into_iter().filter(|_| gives);
+            trio.say(asker, people.id, [question()].into_iter().chain(behind));
+            trio.run(MOMENT_MS);
+            assert!(trio.upload(A, &people, proposal(&people)));
+            // The reply to the question's round is older than the proposal, and the save is newer.
+            trio.stall(C, B);
+            trio.give(C, &people, [goods]);
+            trio.run(MOMENT_MS);
+            trio.stalled.remove(&(B, C, TwinLane::Rounds));
+            trio.run(MOMENT_MS);
+            trio.stalled.clear();
+            trio.run(MOMENT_MS);
+            assert!(trio.has_heard(asker, is_busy) || trio.is_answered(asker));
+            lacks_proposal_before(&trio, &people, asker, head)
+        });
+    assert_eq!(leaks, [false; 3]);
+}
