@@ -30,6 +30,8 @@ It now looks for the spoilt bytes on each disk, and fails on that program.
 
 ## A failed link costs a minute each way
 
+This has [since been fixed](bugs/third-twin-misses-offer-of-dead-site.md).
+
 The test of a failed link mostly takes 5 s, and sometimes minutes. Those runs wait for tours, as the design allows: "News may take a minute." All of these 62 runs passed, several at once on a debug build.
 
 | Runs | Took | Tours waited for |

@@ -83,5 +83,5 @@ In life a phone is online 1.4% of the time, and the same sum gives 1.9.
 
 ## What loans cost
 
-An offer with goods has 8 more bytes and a short hash, whether or not anybody listens. A commit has one more message for each twin.
+An offer with goods has 8 more bytes and a short hash, whether or not anybody listens. A commit has one more message for each twin. Listeners' rounds had also [passed on missed offers](bugs/third-twin-misses-offer-of-dead-site.md).
 If the sender's disk is slow or its process frozen, the other twins' listeners hear up to 250 ms later, or up to about a second later on an idle relay. A cell with a twin of the first revision lends nothing.

@@ -393,6 +393,8 @@ pub const TWIN_OFFER_BYTES_MAX: usize = 128 << 10;
 pub const TWIN_BULK_WINDOW_BYTES: usize = 4 << 20;
 /// The mailboxes that a relay pulls from one twin at a time. A further one's phones hear `busy`.
 pub const TWIN_PULLS_MAX: usize = 4096;
+/// The offers of one twin that a relay keeps in mind until the third has had them. If that misses a further one, a tour brings it.
+pub const TWIN_UNSPREAD_MAX: usize = 1 << 15;
 /// The damaged mailboxes that a relay of a cell refills one by one. With more, its whole disk counts as new.
 pub const TWIN_DAMAGED_MAX: usize = 4096;
 /// The mailboxes in which a relay that writes off its lost disk opens a gap each second. The others wait, in doubt.

@@ -118,7 +118,7 @@ fn twins_whose_link_fails_one_way_go_on_through_the_third() {
 }
 
 #[test]
-fn with_guardians_behind_a_failed_link_a_save_and_a_vote_take_a_minute_each_way() {
+fn with_guardians_behind_a_failed_link_a_save_and_a_vote_take_seconds() {
     let mut world = founded();
     world.only(&[]);
     world.peers[OWNER].prefers = Some(TWINS[0]);
@@ -127,7 +127,7 @@ fn with_guardians_behind_a_failed_link_a_save_and_a_vote_take_a_minute_each_way(
     world.set_parted(TWINS[0], TWINS[1], true);
     let rotation = world.propose(OWNER, Operation::Rotate);
     let save = world.put(OWNER, "note", b"one");
-    world.run_for(120_000);
+    world.run_for(10_000);
     assert!(world.acked(OWNER, save) && world.done(OWNER, rotation));
 }
 

@@ -278,6 +278,7 @@ impl TwinLink {
                 self.on_differs(round, id, now)?
             }
             (TwinMessage::Synced { round }, TwinLane::Rounds) => self.on_synced(round),
+            (TwinMessage::Spread { round }, TwinLane::Rounds) => self.on_spread(round),
             (TwinMessage::Spell(spell), TwinLane::Rounds) => {
                 self.with_twin(|twin| twin.spells.theirs = Some(spell));
             }
@@ -382,6 +383,7 @@ impl Twin {
             (self.report, self.told, self.spells, self.levelling) = Default::default();
             (self.replied, self.hangs) = (self.offered, Default::default());
             self.pace.forget_round();
+            self.unspread.forget_rounds();
         }
     }
 }

@@ -5,6 +5,7 @@
 //! | `rounds.rs` | This relay's rounds, and the stakes that wait for them |
 //! | `offers.rs` | Its part in a twin's rounds |
 //! | `loans.rs` | Showing a twin's offer with no round of its own |
+//! | `bridging.rs` | Passing on an offer that the third may have missed |
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
 //! | `spells.rs` | For how long each of the three has been in reach |
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
@@ -23,6 +24,7 @@
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
 
 pub mod backups;
+mod bridging;
 mod catching_up;
 mod certainty;
 mod figures;
@@ -173,6 +175,7 @@ struct Twin {
     hangs: reach::Hangs,
     spells: spells::Spells,
     pace: pace::Pace,
+    unspread: bridging::Unspread,
     /// When its greeting came on the lane of rounds.
     met_at: Tick,
     /// What it has last said of itself on that link, and what it has been told.
@@ -301,6 +304,7 @@ impl Mailboxes {
         }
         state.begin_due_tours(now);
         state.review_loans(self);
+        state.bridge_overdue(self, now);
         let untold = state.give_up_rounds(now);
         state.offer_unshared_again(now).then(|| self.urge_round());
         let restarted_at = state.restarted_at;
@@ -339,6 +343,7 @@ impl Mailboxes {
                 out_ms,
                 rounds_ms,
                 bulk_ms,
+                twin.unspread.due_ms(),
                 twin.tour_due_ms(state.disk.certainty).filter(|_| !state.is_full),
             ]
         });

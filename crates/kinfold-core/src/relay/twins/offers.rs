@@ -3,6 +3,8 @@
 //! Digests mostly differ because offers have crossed, and the twin then gets what it lacks before any reply. So between
 //! sure relays the reply is this one's digest, for the twin to compare when it comes. Only if that fails do the two pull.
 
+use std::collections::BTreeMap;
+
 use super::pulls::Cause;
 use super::wire::{Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Twin, TwinLane, TwinLink};
@@ -10,6 +12,14 @@ use crate::relay::mailbox::{Fate, Share};
 use crate::relay::{Mailboxes, Revision};
 use crate::wire::Digest;
 use crate::{JournalId, Result, Time};
+
+/// A mailbox stays hot for so many of this relay's commits after its digest last differed.
+const HOT_ROUNDS: u64 = 4;
+
+/// The mailboxes that change faster than a twin syncs, so that a late comparison would only delay their pulls by a sync.
+/// Each has the round with which it cools.
+#[derive(Default)]
+pub(super) struct Hot(BTreeMap<JournalId, u64>);
 
 /// What a twin is told of its offer once this relay has synced.
 #[derive(Clone, Copy)]
@@ -23,6 +33,19 @@ pub(super) enum Reply {
 pub(super) enum Try {
     First,
     Last,
+}
+
+impl Hot {
+    pub fn cool(&mut self, begun: u64) {
+        self.0.retain(|_, until| begun < *until);
+    }
+
+    /// Notes that the digests differ, and returns whether the mailbox is hot. It becomes so when a late comparison fails.
+    fn note_difference(&mut self, id: JournalId, which: Try, begun: u64) -> bool {
+        let is_hot = which == Try::Last || self.0.contains_key(&id);
+        is_hot.then(|| self.0.insert(id, begun + HOT_ROUNDS));
+        is_hot
+    }
 }
 
 impl Reply {
@@ -63,12 +86,18 @@ impl TwinLink {
             Ok((fate, mailbox.twin_digest(relay, now)?))
         })?;
         let certainty = certainty.min(relay.certainty_of(id));
-        let may_have_crossed = (which, fate, lane, certainty)
-            == (Try::First, Fate::Taken, TwinLane::Rounds, Certainty::Sure);
-        let is_answered = self.with_twin(|twin| {
+        let may_have_crossed =
+            (fate, lane, certainty) == (Fate::Taken, TwinLane::Rounds, Certainty::Sure);
+        let is_answered = self.with_state(|_, state| {
+            if !goods.messages.is_empty() || !goods.slip.is_empty() {
+                state.note_offered_goods(relay, (self.site, round), id, now);
+            }
+            let begun = state.rounds.last_begun();
+            let is_hot = ours != Some(digest) && state.rounds.hot.note_difference(id, which, begun);
+            let twin = state.twins.get_mut(&self.site)?;
             let reply = match ours? {
                 ours if ours == digest => Reply::Holds(Holds { round, id, equal: Some(certainty) }),
-                digest if may_have_crossed && twin.compares_late() => {
+                digest if may_have_crossed && !is_hot && twin.compares_late() => {
                     Reply::Has(Has { round, id, digest })
                 }
                 _ => return None,

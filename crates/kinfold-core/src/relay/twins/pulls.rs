@@ -179,7 +179,7 @@ impl TwinLink {
                 (pull.pass, pull.lane) = (Pass::new(next_number, depth), lane);
                 Some(pull.pass)
             }
-            Step::End(pulled) => self.end_pull(&mut state, id, pulled, certainty),
+            Step::End(pulled) => self.end_pull(&mut state, id, (pulled, certainty), now),
         };
         drop(state);
         next.map_or(Ok(()), |pass| self.send_want(id, pass, now))
@@ -190,8 +190,8 @@ impl TwinLink {
         &self,
         state: &mut State,
         id: JournalId,
-        pulled: Pulled,
-        certainty: Certainty,
+        (pulled, certainty): (Pulled, Certainty),
+        now: Time,
     ) -> Option<Pass> {
         // Room may come back, so that shows nothing of the mailbox.
         let is_for_room = pulled == Pulled::Part && self.relay.is_disk_full();
@@ -200,6 +200,7 @@ impl TwinLink {
         let Pull { after, tour, owed, next, .. } = twin.pulls.remove(&id)?;
         if let Some(round) = owed.filter(|_| pulled == Pulled::All) {
             twin.tell_once_synced(&self.relay, Reply::Holds(Holds { round, id, equal: None }));
+            state.note_offered_goods(&self.relay, (self.site, round), id, now);
         }
         match (pulled, self.peer) {
             (Pulled::All, Peer::Twin(site)) => state.note_taken(id, site, after, certainty),

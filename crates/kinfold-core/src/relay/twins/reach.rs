@@ -141,7 +141,11 @@ impl Mailboxes {
                 twin.fills.clear();
             }
         }
-        has_left.then(|| state.settle_all());
+        if has_left {
+            state.settle_all();
+            // The other twin may have goods that this relay had yet to pull.
+            state.twins.values_mut().filter(|it| !it.is_out).for_each(|it| it.tour_soon(now));
+        }
         is_back.then(|| self.answer_doubted_again());
     }
 

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use super::fills::Fill;
 use super::loans::Loans;
+use super::offers::Hot;
 use super::pulls::Cause;
 use super::wire::{Goods, Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink, Twins};
@@ -38,6 +39,7 @@ pub(super) struct Rounds {
     syncing: Vec<JournalId>,
     open: BTreeMap<JournalId, Open>,
     pub loans: Loans,
+    pub hot: Hot,
 }
 
 /// The mailboxes in the next round. Their lock is taken after that of the [`State`], or without it.
@@ -157,6 +159,7 @@ impl Rounds {
 
     fn begin(&mut self, now: Time) -> (u64, BTreeMap<JournalId, Arc<Stake>>) {
         self.begun += 1;
+        self.hot.cool(self.begun);
         let next = self.next.take();
         for (id, stake) in &next {
             stake.note_sent();
@@ -438,8 +441,11 @@ impl TwinLink {
     fn note_reply(&self, (twins, state): (&Twins, &mut State), round: u64, now: Time) -> bool {
         let twin = state.twins.get_mut(&self.site).filter(|twin| round <= twin.offered);
         let Some(twin) = twin else { return false };
-        twin.replied = twin.replied.max(round);
         twin.silent_ms.take_if(|_| !twin.hangs.theirs);
+        if twin.replied < round {
+            twin.replied = round;
+            state.tell_of_spread(self.site, round);
+        }
         self.relay.review_twins(twins, state, now);
         true
     }

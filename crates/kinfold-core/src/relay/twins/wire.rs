@@ -87,6 +87,10 @@ pub(super) enum TwinMessage<'a> {
     /// Since the second revision, and ahead of the greeting: the sender's sync has run for longer than phones wait. It
     /// says the opposite once that has ended.
     Hangs(bool),
+    /// Since the second revision: the third relay has replied to this round of the sender's.
+    Spread {
+        round: u64,
+    },
 }
 
 /// The bodies that the sender has lost with some objects.

@@ -540,6 +540,8 @@ fn an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one() {
     for (bytes_per_s, skips) in [(50_000_000, true), (400_000, true), (100_000, false)] {
         let (mut world, bucket) = service_with_bucket();
         world.weather.downlinks.insert(RELAY, (bytes_per_s, 0));
+        // Or the twins' replies would wait behind the photo, and the relay would send the phone to a quicker one.
+        world.weather.passing_bytes = 8_000;
         world.put(OWNER, "photo-0", &bytes(0, PHOTO_BYTES));
         let (start_ms, mut held_bytes) = (world.now_ms(), 0);
         super::begin(&mut world, OWNER);

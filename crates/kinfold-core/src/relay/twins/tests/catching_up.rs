@@ -72,15 +72,13 @@ fn a_twin_loads_no_mailbox_to_check_a_question() {
 }
 
 #[test]
-fn news_goes_round_a_broken_link_within_a_minute_and_then_all_is_quiet() {
+fn news_goes_round_a_broken_link_at_once_and_then_all_is_quiet() {
     let people = People::new(1);
     let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
     let listener = trio.fetch(C, &people);
     trio.cut(A, C);
-    assert!(trio.upload(A, &people, [goods]) && !trio.holds(C, &people, head));
-    trio.run(60_000);
-    assert!(trio.was_shown(listener, &people, head));
-    trio.run(240_000);
+    assert!(trio.upload(A, &people, [goods]) && trio.was_shown(listener, &people, head));
+    trio.run(300_000);
     assert_eq!(Site::ALL.map(|site| trio.relay(site).next_timer()), [None; 3]);
 }
 

@@ -11,15 +11,6 @@ fn with_listeners(people: &People) -> (Trio, [Phone; 3]) {
     (trio, listeners)
 }
 
-fn rounds(trio: &mut Trio) -> [u64; 3] {
-    Site::ALL.map(|site| trio.figures(site).counts.rounds)
-}
-
-fn rounds_since(trio: &mut Trio, before: [u64; 3]) -> [u64; 3] {
-    let after = rounds(trio);
-    [0, 1, 2].map(|index| after[index] - before[index])
-}
-
 #[test]
 fn a_save_and_each_receipt_take_one_round_wherever_their_listeners_are() {
     for gap_ms in [0, 3, MOMENT_MS] {
@@ -28,11 +19,11 @@ fn a_save_and_each_receipt_take_one_round_wherever_their_listeners_are() {
             (with_listeners(&people), save(&people, 0, None, 1));
         let owner = trio.ask(A, &people, device(&people, 0));
         trio.run(MOMENT_MS);
-        let before = rounds(&mut trio);
+        let before = trio.rounds();
         trio.say(owner, people.id, [goods]);
         trio.run(MOMENT_MS);
         assert!(listeners.iter().all(|phone| trio.was_shown(*phone, &people, head)));
-        assert_eq!(rounds_since(&mut trio, before), [1, 0, 0]);
+        assert_eq!(trio.rounds_since(before), [1, 0, 0]);
 
         for (index, phone) in listeners.into_iter().enumerate() {
             let receipt = people.receipt(index, 0, 1, &[head]);
@@ -43,7 +34,7 @@ fn a_save_and_each_receipt_take_one_round_wherever_their_listeners_are() {
         let heard = trio.phones[owner.0].heard.iter();
         assert_eq!(heard.filter(|it| matches!(it, Message::Statement(_))).count(), 3);
         trio.run(5_000);
-        assert_eq!(rounds_since(&mut trio, before), [2, 1, 1], "receipts {gap_ms} ms apart");
+        assert_eq!(trio.rounds_since(before), [2, 1, 1], "receipts {gap_ms} ms apart");
     }
 }
 
@@ -114,8 +105,8 @@ fn a_twin_of_the_first_revision_is_lent_nothing() {
         trio.relay(from).twin_up_in(Revision::FIRST, to, lane);
     }
     trio.run(MOMENT_MS);
-    let before = rounds(&mut trio);
+    let before = trio.rounds();
     assert!(trio.upload(A, &people, [goods]));
     assert!(listeners.iter().all(|phone| trio.was_shown(*phone, &people, head)));
-    assert_eq!(rounds_since(&mut trio, before), [1, 1, 1]);
+    assert_eq!(trio.rounds_since(before), [1, 1, 1]);
 }

@@ -2,11 +2,13 @@
 
 mod backups;
 mod bounds;
+mod bridging;
 mod catching_up;
 mod certainty;
 mod comparisons;
 mod drops;
 mod floods;
+mod hot;
 mod imports;
 mod lapses;
 mod lateness;
@@ -180,6 +182,19 @@ impl Trio {
     fn figures(&mut self, site: Site) -> CellFigures {
         let now = self.now();
         self.relay(site).mailboxes().cell_figures(now).unwrap()
+    }
+
+    /// How many each relay has begun since its start.
+    fn rounds(&mut self) -> [u64; 3] {
+        Site::ALL.map(|site| match self.relays[site.index()] {
+            Some(_) => self.figures(site).counts.rounds,
+            None => 0,
+        })
+    }
+
+    fn rounds_since(&mut self, before: [u64; 3]) -> [u64; 3] {
+        let after = self.rounds();
+        [0, 1, 2].map(|index| after[index] - before[index])
     }
 
     fn certainties(&mut self) -> [Certainty; 3] {
