@@ -13,4 +13,5 @@ Parting the group with the puts first was rejected: it acknowledges half a renam
 **Tests.** `renames_of_more_small_values_than_a_run_holds_cross_whole`, `renames_of_more_small_values_than_a_run_holds_are_copied_whole`, and the case of this name.
 
 **Cost.** Such a group waits for an unmetered link. A successor that a device of 1f96463d makes would copy it as one overlong run, as that release does with any batches that are tied.
+At first [a later move of such a value went unnoticed](moved-note-loses-both-names-after-crossing-as-a-chunk.md).
 Hundreds of keys can still fill a run with their names alone.

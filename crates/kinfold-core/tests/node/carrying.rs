@@ -366,6 +366,33 @@ fn renames_of_more_small_values_than_a_run_holds_cross_whole() {
 }
 
 #[test]
+fn a_small_value_that_has_crossed_as_a_chunk_keeps_a_name_when_a_batch_of_puts_moves_it() {
+    let names = ["note", "first", "second", "third", "fourth"];
+    let page = |n: usize| bytes(n as u8, 60_000);
+    for (archived, expected) in
+        [(page(2), vec![b"edit".into(), page(2)]), (page(9), vec![b"edit".into()])]
+    {
+        let mut world = World::new(1);
+        (0..4).for_each(|n| _ = world.put(OWNER, names[n], &page(n + 1)));
+        world.run();
+        world.only(&OTHERS);
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+        world.run();
+        add_again(&mut world);
+        (0..4).rev().for_each(|n| rename(&mut world, names[n], names[n + 1], &page(n + 1)));
+        world.put(SECOND, "note", &page(0));
+        meet(&mut world);
+        assert!(world.settled(OWNER, "second") == [page(2)]);
+        set_guardians_metered(&mut world, true);
+        apply(&mut world, OWNER, &[put("archive", &archived), put("second", &film())]);
+        world.put(OWNER, "second", b"edit");
+        meet(&mut world);
+        assert!(world.settled(OWNER, "archive").is_empty());
+        assert!(world.settled(OWNER, "second") == expected, "{} values", expected.len());
+    }
+}
+
+#[test]
 fn a_kept_note_leaves_a_film_to_a_removed_phones_rename_that_never_came() {
     let mut world = removed_while_away();
     rename(&mut world, "film", "wedding", &film());
