@@ -1,6 +1,6 @@
 # Checks that changed with the second set of fixes to the carry-over
 
-These have had no second reading.
+The tester of values (a model) was the second reader, and judged them as strict as before.
 
 | Check | Demanded | Demands now |
 | --- | --- | --- |

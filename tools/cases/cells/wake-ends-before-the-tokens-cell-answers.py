@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After `push-token remove` and a wake that exits with 0, a service of several cells must have taken that, or had 3 s for it."""
+"""After `push-token remove` and a wake that exits with 0, a service of several cells must have taken that."""
 
 import json
 import os
@@ -62,5 +62,4 @@ if not CONTROL:  # The trigger: one relay of the other cell is half a second lat
 done = run(bob, "sync", "--at-most", "20s")
 elapsed_ms = json.loads(done.stdout)["elapsed_ms"]
 print(f"Bob's wake exits with {done.returncode} after {elapsed_ms} ms:", k(bob, "push-token"))
-# A wake waits 3 s for that answer, which a loaded machine may not give in time.
-sys.exit(int(done.returncode == 0 and elapsed_ms < 3000 and not k(bob, "push-token")["relays"]))
+sys.exit(int(done.returncode == 0 and not k(bob, "push-token")["relays"]))

@@ -414,6 +414,9 @@ fn a_depot_reports_each_mailbox_that_it_drops_and_any_damage_to_its_index() {
     let read = depot.open(Bin::Mailbox(listed.id)).and_then(|mut it| it.scan(&[], &[u8::MAX], 9));
     assert!(matches!(read, Err(DiskError::Damaged(_))));
     assert_eq!(depot.scrub(), Ok(vec![Bin::Mailbox(listed.id)]));
+    assert_eq!(depot.mailbox_count().unwrap(), 2, "it is kept for the salvage");
+    depot.forget(Bin::Mailbox(listed.id)).unwrap();
+    assert_eq!(depot.mailbox_count().unwrap(), 1);
     drop(depot);
 
     let index = dir.path().join("index");
