@@ -11,6 +11,7 @@ Only silence moved phones. And that moved too many: under overload, a relay whos
 - Its **share** is the part of all phones for which it takes new legs before a twin does. That is none while it is late, and then grows by a sixteenth every 2 s. It tells its share on each trunk.
 - A front gives a leg to the first relay whose share has that phone, and otherwise to its own site's. The slow relay's own front does so too, so a phone that dials it is served by a twin.
 - A late relay says `Elsewhere` to a phone that it has kept waiting for 0.5 s or has refused, if a twin's share has that phone. It sheds 2,048 journals a second at most, and [a founder](bugs/late-relay-sheds-founder.md) only once it has refused it.
+- A relay is **stuck** while a sync has run for 2 s, and for 4 s after that. It then [makes way for any sure twin](bugs/late-twins-trap-phones-at-slow-disk.md), whatever that one's share.
 - Silent twins send all phones elsewhere only if neither is heard on its trunk, or one says that it has room for all.
 - A relay whose disk hangs still takes dials while a twin serves, since its front needs no disk.
 - `/health` fails while a relay is late and a twin has a share.

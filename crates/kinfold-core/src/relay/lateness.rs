@@ -18,6 +18,8 @@ pub(super) const LONG_MS: u64 = CELL_WAIT_MS / 4;
 pub(super) const LASTING_MS: u64 = CELL_WAIT_MS / 2;
 /// After that its share grows by one part in this time.
 const PART_MS: u64 = CELL_WAIT_MS;
+/// A relay is stuck for this long after a sync has outlasted a phone's wait, so also early in its next one.
+const STUCK_MS: u64 = 2 * CELL_WAIT_MS;
 const PARTS: u8 = 16;
 const BEATS_PER_S: u64 = 8;
 
@@ -34,6 +36,7 @@ struct Record {
     run: Option<(u64, u64)>,
     /// When it was last late.
     late_ms: Option<u64>,
+    stuck_until_ms: u64,
     /// The last beat in which phones were sent elsewhere, and how many journals they had here.
     shed: (u64, usize),
 }
@@ -95,12 +98,22 @@ impl Mailboxes {
         lock(&self.lateness.0).share(now.monotonic_ms)
     }
 
+    /// Whether its syncs take longer than phones wait. A twin that is merely late then serves them better.
+    pub(super) fn is_stuck(&self, now: Time) -> bool {
+        let sync_ms = self.sync_ms(now);
+        let mut record = lock(&self.lateness.0);
+        if sync_ms >= CELL_WAIT_MS {
+            record.stuck_until_ms = now.monotonic_ms + STUCK_MS;
+        }
+        now.monotonic_ms < record.stuck_until_ms
+    }
+
     /// Whether to send elsewhere a phone that it keeps waiting. That will ask about all its `journals` again.
     pub(super) fn sheds(&self, phone: PeerKey, journals: usize, now: Time) -> bool {
         let record = || lock(&self.lateness.0);
         let may = self.share(now) == Share::NONE
             && { record().room_to_shed(now.monotonic_ms).is_some() }
-            && self.twins_share(now).is_some_and(|share| share.has(phone));
+            && self.forwarder().is_some_and(|it| it.has_readier_twin(phone, now));
         may && record().room_to_shed(now.monotonic_ms).map(|it| *it += journals.max(1)).is_some()
     }
 

@@ -115,7 +115,7 @@ enum Errand {
 enum Readiness {
     #[default]
     None,
-    /// Its rounds need both twins, and it may have to pull each mailbox first.
+    /// Its rounds need both twins, and it may have to pull each mailbox first. Or it is [stuck](Mailboxes::is_stuck).
     Unsure,
     /// It is one of a sure pair. One sure relay alone would answer no better than the rest, and get all their phones.
     /// Its share is less than all while it is late, and for a time after that.
@@ -191,13 +191,23 @@ impl Forwarder {
 
     /// The larger of the shares of this relay's twins, unless neither is known to serve.
     pub(super) fn twins_share(&self, now: Time) -> Option<Share> {
-        let layout = self.layout();
-        let twins = self.holders(&layout, self.own.cell?, 0).filter(|it| it.key != self.own.key);
-        match twins.map(|twin| self.readiness_of(twin, now)).max()? {
+        match self.twins_readiness(now)? {
             Readiness::None => None,
             Readiness::Unsure => Some(Share::NONE),
             Readiness::Sure(share) => Some(share),
         }
+    }
+
+    /// Whether a twin would serve `phone` better than this relay, which is late.
+    pub(super) fn has_readier_twin(&self, phone: PeerKey, now: Time) -> bool {
+        let Some(Readiness::Sure(share)) = self.twins_readiness(now) else { return false };
+        share.has(phone) || self.relay.is_stuck(now)
+    }
+
+    fn twins_readiness(&self, now: Time) -> Option<Readiness> {
+        let layout = self.layout();
+        let twins = self.holders(&layout, self.own.cell?, 0).filter(|it| it.key != self.own.key);
+        twins.map(|twin| self.readiness_of(twin, now)).max()
     }
 
     /// The cells with partitions of which no relay serves this one's phones.
@@ -229,8 +239,10 @@ impl Forwarder {
     }
 
     fn readiness(&self, now: Time) -> Readiness {
+        // Asking is also what notes a long sync.
+        let (share, is_stuck) = (self.relay.share(now), self.relay.is_stuck(now));
         match self.serves(now) {
-            true if self.relay.is_in_sure_pair() => Readiness::Sure(self.relay.share(now)),
+            true if self.relay.is_in_sure_pair() && !is_stuck => Readiness::Sure(share),
             true => Readiness::Unsure,
             false => Readiness::None,
         }

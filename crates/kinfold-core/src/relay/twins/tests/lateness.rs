@@ -131,6 +131,27 @@ fn a_late_relay_keeps_a_founder_whose_genesis_it_can_still_confirm() {
 }
 
 #[test]
+fn a_relay_whose_syncs_outlast_a_phones_wait_makes_way_even_for_twins_that_were_late() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    let early = cell.0.ask(A, &people, guardian(&people, 0));
+    cell.run(MOMENT_MS);
+    cell.0.relay(A).sync_delay_ms = 3_000;
+    cell.0.give(A, &people, [save(&people, 0, None, 1).0]);
+    cell.run(CELL_WAIT_MS + CELL_WAIT_MS / 4);
+    let now = cell.0.now();
+    for site in [B, C] {
+        cell.0.relay(site).mailboxes().note_strain(now.monotonic_ms - CELL_WAIT_MS, now);
+    }
+    cell.run(MOMENT_MS);
+    assert_eq!(cell.count_sent_off(&[early]), 0);
+    cell.0.say(early, people.id, [question()]);
+    let own_legs = cell.own_legs_of_64();
+    cell.run(CELL_WAIT_MS / 4);
+    assert_eq!((own_legs, cell.count_sent_off(&[early])), (0, 1));
+}
+
+#[test]
 fn while_all_three_are_slow_nobody_moves() {
     let people = People::new(1);
     let mut cell = Fronted::with(&people);
