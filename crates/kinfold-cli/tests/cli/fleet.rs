@@ -13,18 +13,23 @@ const SPEED: &str = "50";
 const SLACK: &str = "25";
 
 fn check(name: &str, mode: &str, relays: &str) {
+    check_edited(name, mode, relays, |script| script);
+}
+
+fn check_edited(name: &str, mode: &str, relays: &str, edit: fn(String) -> String) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     // A failure leaves the history behind, to be read.
     let mut scratch = tempfile::tempdir().unwrap();
     scratch.disable_cleanup(true);
-    let (script, history) =
-        (root.join(format!("scripts/{name}.jsonl")), scratch.path().join("out"));
+    let original = root.join(format!("scripts/{name}.jsonl"));
+    let [script, history] = ["script.jsonl", "out"].map(|file| scratch.path().join(file));
+    std::fs::write(&script, edit(std::fs::read_to_string(&original).unwrap())).unwrap();
     let mut fleet = Command::new(PROGRAM);
     fleet.args(["fleet", mode]).arg(&script).arg("--history").arg(&history);
     fleet.arg("--relays").args(relays.split(' '));
     let mut checker = Command::new("python3");
     checker.arg(root.join("tools/check_history.py")).arg(&script).arg(&history);
-    checker.arg("--expect").arg(script.with_extension("expect.json"));
+    checker.arg("--expect").arg(original.with_extension("expect.json"));
     if mode == "run" {
         fleet.args(["--speed", SPEED, "--dir"]).arg(scratch.path().join("fleet"));
         checker.args(["--slack", SLACK]);
@@ -73,9 +78,12 @@ mod never_together {
         super::check("never-together", "sim", "2");
     }
 
+    /// The script leaves its delete 10 s to be sent, which is less than a real host may lag. Here it has 60 s, as the photo has.
     #[test]
     fn run() {
-        super::check("never-together", "run", "2");
+        super::check_edited("never-together", "run", "2", |script| {
+            script.replace(r#""at": 760"#, r#""at": 719"#).replace(r#""at": 770"#, r#""at": 720"#)
+        });
     }
 }
 
