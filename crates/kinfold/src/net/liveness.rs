@@ -50,8 +50,8 @@ pub struct Liveness {
 #[derive(Clone, Copy)]
 enum Enquiry {
     None,
-    /// At this time.
-    Probed(Instant),
+    /// At the first time. All that was sent before it has been carried by the second.
+    Probed(Instant, Instant),
     Doubted,
 }
 
@@ -102,7 +102,7 @@ impl Liveness {
             Duty::Ping => self.send(true, now),
             Duty::Probe => {
                 self.send(false, now);
-                self.enquiry = Enquiry::Probed(now);
+                self.enquiry = Enquiry::Probed(now, now.max(self.carried));
             }
             Duty::Doubt => {
                 self.patience = self.patience.map(|it| (2 * it).min(2 * SILENCE));
@@ -190,7 +190,7 @@ impl Liveness {
     /// A probe that is answered promptly halves the patience, once a minute. Otherwise each lost site would make the
     /// next one cost twice as much.
     fn regain_haste(&mut self, now: Instant) {
-        if let (Enquiry::Probed(at), Some(patience)) = (self.enquiry, &mut self.patience)
+        if let (Enquiry::Probed(at, _), Some(patience)) = (self.enquiry, &mut self.patience)
             && now <= at + *patience / 8
             && self.adjusted + PROBE <= now
         {
@@ -211,7 +211,8 @@ impl Liveness {
         let (since, half) = (self.awaiting.filter(|_| !self.reading)?, self.patience? / 2);
         match self.enquiry {
             Enquiry::None => Some(((since + half).max(self.carried), Duty::Probe)),
-            Enquiry::Probed(at) => Some((at.max(self.carried) + half, Duty::Doubt)),
+            // What is sent later lies behind the probe, and cannot delay its answer.
+            Enquiry::Probed(_, carried) => Some((carried + half, Duty::Doubt)),
             Enquiry::Doubted => None,
         }
     }
@@ -307,6 +308,25 @@ mod tests {
         phone.count(1 << 20, now);
         phone.note_handled(true, now);
         assert_eq!(unanswered(phone, 300, now)[..2], [(500, Duty::Probe), (1000, Duty::Doubt)]);
+    }
+
+    #[test]
+    fn saves_that_follow_a_probe_delay_no_doubt() {
+        let start = Instant::now();
+        let phone = &mut with_other_ways(DOUBT, start);
+        let mut duties = Vec::new();
+        for now in (0..10).map(|save| start + save * Duration::from_millis(200)) {
+            while let (at, duty) = phone.next()
+                && at <= now
+            {
+                phone.fulfil(duty, at);
+                duties.push(((at - start).as_millis(), duty));
+            }
+            phone.note_news(now);
+            phone.send(false, now);
+            phone.count(300, now);
+        }
+        assert_eq!(duties, [(500, Duty::Probe), (1000, Duty::Doubt)]);
     }
 
     #[test]
