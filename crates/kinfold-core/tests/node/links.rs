@@ -13,6 +13,7 @@ const ASK: u8 = 5;
 const HOLDS: u8 = 6;
 const HAS: u8 = 7;
 const MISSED: u8 = 12;
+const ELSEWHERE: u8 = 26;
 /// It names an empty digest, and none of its options.
 const BARE_ASK: [u8; 15] = [ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
@@ -375,6 +376,34 @@ fn a_mailbox_that_said_busy_is_not_dialled_before_its_time() {
         world.counters(2).busy_received
     });
     assert!(refusals[..2] == [1, 1] && refusals[2] > 1, "{refusals:?}");
+}
+
+/// The relay sends the owner elsewhere six times, each link after `lasts_ms`. Returns the longest wait for the next.
+fn longest_redial_ms(lasts_ms: u64) -> u64 {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let link_in =
+        |world: &World| (0..1_000).map(LinkId).find(|it| world.peer(OWNER, *it) == Some(PHONES));
+    let redial_ms = |_| {
+        world.run_for(lasts_ms);
+        let link = link_in(&world).unwrap();
+        let (.., last) = world.frames.iter().rfind(|it| (it.0, it.1) == (PHONES, OWNER)).unwrap();
+        let frame = [&last[..EMPTY_FRAME.len()], &message(&[ELSEWHERE])].concat();
+        let (refused, start_ms) = (world.counters(OWNER).refused, world.now_ms());
+        world.call(OWNER, |node| node.handle_frame(link, &frame)).unwrap();
+        assert_eq!(world.counters(OWNER).refused, refused);
+        while link_in(&world).is_none_or(|it| it == link) {
+            world.run_for(10);
+        }
+        world.now_ms() - start_ms
+    };
+    (0..6).map(redial_ms).max().unwrap()
+}
+
+#[test]
+fn being_sent_elsewhere_delays_the_next_dial_only_while_no_link_serves() {
+    let waits_ms = [50, 1_000, 10_000].map(longest_redial_ms);
+    assert!(waits_ms[0] >= 1_000 && waits_ms[1] < 300 && waits_ms[2] < 300, "{waits_ms:?}");
 }
 
 #[test]

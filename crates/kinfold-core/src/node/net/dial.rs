@@ -273,16 +273,32 @@ impl Net {
     }
 
     /// Ends a link whose relay is cut off from its service. The runtime dials another address next. All
-    /// may say the same, so this counts as one more failed dial.
+    /// may say the same, so this counts as one more failed dial, or as the first if the link had served.
     pub(in crate::node) fn go_elsewhere(&mut self, env: &mut Env, link: LinkId) {
         let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
-        let failures = self.peers.get(&peer).map_or(0, |state| state.failures);
+        let has_served = self.has_served(env, link);
+        let failures =
+            self.peers.get(&peer).filter(|_| !has_served).map_or(0, |state| state.failures);
         self.close_link(env, link);
         if let Some(state) = self.peers.get_mut(&peer).filter(|it| it.links.is_empty()) {
             (state.failures, state.evidence.fault) = (failures, Some(Cause::Busy));
             env.timers.cancel(Timer::Dial(peer));
             self.count_failure(env, peer);
         }
+    }
+
+    /// Whether the link has lasted a while and had an answer, or has lasted longer than any wait for a dial.
+    fn has_served(&self, env: &Env, link: LinkId) -> bool {
+        let Some(state) = self.links.get(&link) else { return false };
+        let is_answered = |id: &JournalId| {
+            let mut channels = self.topics.get(id).into_iter().flat_map(|topic| &topic.channels);
+            channels.any(|it| {
+                it.link == link && !it.is_unasked() && !it.is_at_work() && it.trouble.is_none()
+            })
+        };
+        let age_ms = env.now.monotonic_ms.saturating_sub(state.up_ms);
+        age_ms >= REDIAL_RELAY_MS_MAX
+            || (age_ms >= REDIAL_MS && state.journals.iter().any(is_answered))
     }
 
     pub(in crate::node) fn leave_alone(&mut self, env: &mut Env, peer: PeerKey, retry_ms: u64) {
