@@ -59,7 +59,7 @@ Neither had a redial in its last five seconds. The second may show a real cost: 
 With 3, 8 and 30 s that one phone failed: a commit may have several syncs, and a relay refused all dials once it had taken 10 s. We had overlooked that a front needs no disk.
 With that mended, none of 3,689 wakes failed in eight runs of 35 s, and the slowest took 1.23 s. Two of those runs had one and two twins of 1f96463d.
 
-Slow links between sites were not measured.
+Slow links between sites were not measured, and [sent phones in circles](bugs/slow-links-send-phones-in-circles.md).
 
 ## What it costs
 

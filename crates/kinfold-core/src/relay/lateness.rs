@@ -78,7 +78,17 @@ impl Mailboxes {
         self.share(now) == Share::NONE && self.twins_share(now) > Some(Share::NONE)
     }
 
-    /// Says that a question has waited long, since `began_ms`, or has just been refused for the load.
+    /// Says that a question has waited long, since `since_ms`. It may have to see one round out and wait for the next.
+    /// If the way to the twins is slow, that much is no strain: a phone would wait as long at a twin.
+    pub(super) fn note_long_wait(&self, since_ms: u64, now: Time) {
+        let round_trip_ms = self.forwarder().and_then(|it| it.twins_round_trip_ms(now));
+        let way_ms = round_trip_ms.map(|it| 2 * it).filter(|it| *it >= LONG_MS).unwrap_or(0);
+        if since_ms + way_ms + LONG_MS <= now.monotonic_ms {
+            self.note_strain(since_ms + way_ms, now);
+        }
+    }
+
+    /// Says that something has waited long, since `began_ms`, or has just been refused for the load.
     pub(super) fn note_strain(&self, began_ms: u64, now: Time) {
         let (mut record, now_ms) = (lock(&self.lateness.0), now.monotonic_ms);
         let before = record.share(now_ms);

@@ -207,6 +207,12 @@ impl RelayNode {
         self.exchange.iter_mut().for_each(|exchange| exchange.trunk_down(far));
     }
 
+    /// As a relay's runtime does at each beat.
+    #[cfg(test)]
+    pub(super) fn probe_trunks(&self) {
+        self.exchange.iter().for_each(|exchange| exchange.probe_trunks(self.now));
+    }
+
     /// Takes one frame of such a trunk.
     pub fn handle_trunk_frame(&mut self, far: PeerKey, frame: &[u8]) {
         self.exchange.iter_mut().for_each(|exchange| exchange.handle_trunk_frame(far, frame));

@@ -79,6 +79,11 @@ impl Exchange {
         self.trunks.remove(&far);
     }
 
+    #[cfg(test)]
+    pub fn probe_trunks(&self, now: Time) {
+        self.trunks.values().for_each(|trunk| trunk.probe(now));
+    }
+
     pub fn handle_trunk_frame(&mut self, far: PeerKey, frame: &[u8]) {
         self.calls.extend(self.trunks.get(&far).into_iter().flat_map(|trunk| trunk.receive(frame)));
     }

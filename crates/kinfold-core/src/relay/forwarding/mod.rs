@@ -210,6 +210,13 @@ impl Forwarder {
         twins.map(|twin| self.readiness_of(twin, now)).max()
     }
 
+    /// The round trip to the nearer of this relay's twins, as far as their trunks tell.
+    pub(super) fn twins_round_trip_ms(&self, now: Time) -> Option<u64> {
+        let layout = self.layout();
+        let twins = self.holders(&layout, self.own.cell?, 0).filter(|it| it.key != self.own.key);
+        twins.filter_map(|twin| self.trunk_to(twin)?.round_trip_ms(now)).min()
+    }
+
     /// The cells with partitions of which no relay serves this one's phones.
     pub fn unserved_cells(&self, now: Time) -> Vec<Cell> {
         self.layout()

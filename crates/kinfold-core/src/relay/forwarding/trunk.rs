@@ -74,6 +74,10 @@ struct State {
     owes_ping: bool,
     owes_reply: bool,
     silence: Silence,
+    echo: Echo,
+    owes_echoed: bool,
+    /// How long the last echo took.
+    round_trip_ms: Option<u64>,
     end: Option<TrunkEnd>,
 }
 
@@ -92,6 +96,17 @@ enum Silence {
     None,
     Since(u64),
     Pinged(u64),
+}
+
+/// Times the way there and back. A ping cannot, since any word answers it.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Echo {
+    #[default]
+    None,
+    Due,
+    /// Each with the time at which it left.
+    Away(u64),
+    Back(u64),
 }
 
 /// The legs whose pipes have something new. It has a lock of its own, since a pipe may wake under the state's.
@@ -116,6 +131,9 @@ enum TrunkMessage<'a> {
     ServesUnsure,
     /// The same from a sure one whose share is not all.
     ServesSome(Share),
+    /// Asks for one `Echoed`.
+    Echo,
+    Echoed,
 }
 
 impl Trunk {
@@ -179,6 +197,7 @@ impl Trunk {
             };
             encode_into(&mut out, &message);
         }
+        state.write_echoes(now_ms, &mut out);
         let before = out.len();
         while out.len() < FRAME_BYTES_FULL
             && let Some(number) = state.refused.pop()
@@ -205,7 +224,11 @@ impl Trunk {
     /// It also does what is due, in case the connection takes no frames.
     pub fn probe(&self, now: Time) {
         self.review_silence(now.monotonic_ms);
-        lock(&self.shared.state).await_word(now.monotonic_ms);
+        let mut state = lock(&self.shared.state);
+        state.await_word(now.monotonic_ms);
+        if state.echo == Echo::None && self.revision >= Revision::SECOND {
+            state.echo = Echo::Due;
+        }
     }
 
     /// The monotonic time at which to take a frame again.
@@ -296,6 +319,15 @@ impl Trunk {
                 state.owes_reply = true;
                 self.shared.wake();
             }
+            TrunkMessage::Echo => {
+                state.owes_echoed = true;
+                self.shared.wake();
+            }
+            TrunkMessage::Echoed => {
+                let Echo::Away(left_ms) = state.echo else { return None };
+                state.echo = Echo::Back(left_ms);
+                self.shared.wake();
+            }
         }
         Some(())
     }
@@ -317,6 +349,18 @@ impl Shared {
         let state = lock(&self.state);
         let is_silent = matches!(state.silence, Silence::Pinged(since_ms) if since_ms + AVOID_AFTER_MS <= now.monotonic_ms);
         if state.end.is_none() && !is_silent { state.far_serves } else { Readiness::None }
+    }
+
+    /// How long the last echo took, or the present one has taken if that is longer.
+    pub fn round_trip_ms(&self, now: Time) -> Option<u64> {
+        let state = lock(&self.state);
+        let away_ms = match state.echo {
+            Echo::None | Echo::Due => None,
+            Echo::Away(left_ms) | Echo::Back(left_ms) => {
+                Some(now.monotonic_ms.saturating_sub(left_ms))
+            }
+        };
+        state.round_trip_ms.max(away_ms)
     }
 
     pub fn open(&self, errand: Errand, pipe: Pipe) {
@@ -350,6 +394,23 @@ impl State {
     fn await_word(&mut self, now_ms: u64) {
         if self.silence == Silence::None && self.end.is_none() {
             self.silence = Silence::Since(now_ms);
+        }
+    }
+
+    fn write_echoes(&mut self, now_ms: u64, out: &mut Vec<u8>) {
+        if std::mem::take(&mut self.owes_echoed) {
+            encode_into(out, &TrunkMessage::Echoed);
+        }
+        match self.echo {
+            Echo::Due => {
+                encode_into(out, &TrunkMessage::Echo);
+                self.echo = Echo::Away(now_ms);
+            }
+            Echo::Back(left_ms) => {
+                (self.echo, self.round_trip_ms) =
+                    (Echo::None, Some(now_ms.saturating_sub(left_ms)));
+            }
+            Echo::None | Echo::Away(_) => {}
         }
     }
 

@@ -108,7 +108,7 @@ impl Visit {
     /// Lets those pass whose rounds have ended, and says `busy` for those that have waited too long.
     pub(super) fn settle_questions(&mut self, now: Time) {
         let long_ms = self.questions.since_ms().filter(|it| it + LONG_MS <= now.monotonic_ms);
-        long_ms.inspect(|since_ms| self.relay.note_strain(*since_ms, now));
+        long_ms.inspect(|since_ms| self.relay.note_long_wait(*since_ms, now));
         let is_ready = |it: &mut Waiting| {
             it.stake.as_ref().is_none_or(|stake| stake.outcome() == Some(Outcome::Kept))
         };

@@ -37,6 +37,36 @@ impl Fronted {
         }
     }
 
+    /// The same while each frame between two relays takes `one_way_ms`, and the trunks have beats.
+    fn run_far_apart(&mut self, one_way_ms: u64, trips: u64) {
+        let pairs =
+            Vec::from_iter(Site::ALL.into_iter().flat_map(|it| it.others().map(|to| (it, to))));
+        pairs.iter().for_each(|(from, to)| self.0.stall(*from, *to));
+        for _ in 0..trips {
+            self.0.run(2);
+            let (on_lanes, mut on_trunks) = (self.0.wires.clone(), Vec::new());
+            self.0.wires.values_mut().for_each(VecDeque::clear);
+            for site in Site::ALL {
+                self.0.relay(site).probe_trunks();
+                on_trunks.extend(
+                    self.0.relay(site).take_trunk_outputs().into_iter().map(|it| (site, it)),
+                );
+            }
+            self.0.run(one_way_ms - 2);
+            for (from, output) in on_trunks {
+                let TrunkOutput::Send(to, frame) = output else { panic!("a trunk has ended") };
+                self.0
+                    .relay(Site::ALL[usize::from(to.0[0]) - 1])
+                    .handle_trunk_frame(key_of(from), &frame);
+            }
+            for ((from, to, lane), frames) in on_lanes {
+                frames
+                    .iter()
+                    .for_each(|it| self.0.relay(to).handle_twin_frame(from, lane, it).unwrap());
+            }
+        }
+    }
+
     /// So many phones dial A, and each asks about a journal of its own.
     fn crowd(&mut self, count: usize) -> Vec<Phone> {
         let phone = |_| {
@@ -166,6 +196,20 @@ fn while_all_three_are_slow_nobody_moves() {
     assert_eq!(cell.count_sent_off(&phones[1..]), 0);
     assert!(cell.0.is_confirmed(phones[3]));
     assert_eq!(cell.own_legs_of_64(), 64);
+}
+
+#[test]
+fn while_all_three_are_far_apart_nobody_moves() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    cell.run_far_apart(600, 2);
+    for _ in 0..3 {
+        let phone = cell.0.ask(A, &people, guardian(&people, 0));
+        cell.run_far_apart(600, 6);
+        let now = cell.0.now();
+        assert_eq!(cell.0.relay(A).mailboxes().share(now), crate::relay::lateness::Share::ALL);
+        assert!(cell.count_sent_off(&[phone]) == 0 && cell.0.is_answered(phone));
+    }
 }
 
 #[test]
