@@ -137,6 +137,23 @@ fn a_folder_that_has_gone_back_stays_another_one_though_its_new_number_found_no_
 }
 
 #[test]
+#[should_panic = "the sound rows are gone"]
+fn known_issue_a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_a_start_meets_it_first()
+{
+    let (dir, bin) = (tempdir_in_memory(), Bin::Mailbox(ONE));
+    let (depot, _) = start(dir.path()).unwrap();
+    let mut rows = depot.open(bin).unwrap();
+    rows.put(&Bin::DIGEST_KEY, &[1; 8]).and_then(|()| rows.commit()).unwrap();
+    drop(rows);
+    (1..=3).for_each(|key| commit(&depot, ONE, key, 200_000).unwrap());
+    depot.sync().unwrap();
+    drop(depot);
+    flip_bit(&last_segment(dir.path()), 8 * 100_000);
+    let (depot, _) = start(dir.path()).unwrap();
+    assert!(has(&depot, ONE, 2) && has(&depot, ONE, 3), "the sound rows are gone");
+}
+
+#[test]
 fn a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_cleaning_meets_it_first() {
     for is_cleaned in [false, true] {
         let (dir, bin) = (tempdir_in_memory(), Bin::Mailbox(ONE));
