@@ -41,6 +41,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A successor for a lost quorum](a-successor.md)
 - [Agreement: who drives it, and whether it needs ballots](agreement-rounds.md)
 - [Every removal ends in a commit](bars.md)
+- [Junk behind the facts that closings name](tails.md)
 - [A leaving device gets no facts](leaving.md)
 - [Invitations with a signed role, date and quota](dated-invitations.md)
 - [A deal waits for every guardian, for a week](deals-wait-for-everyone.md)
@@ -247,7 +248,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A no belongs to the wait](a-no-belongs-to-the-wait.md)
 - [A seat that has failed is not counted on](failed-seats.md)
 - [Lists of replaced saves](lists-of-replaced-saves.md)
-- [Mending a cell](mending-a-cell.md)
+- [Mending a cell](mending-a-cell.md), and [its room](room-of-a-cell.md)
 - [Second copies that are there when they are needed](second-copies.md)
 - [Who may delete an object](who-may-delete-an-object.md)
 - [A wait needs proof](a-wait-needs-proof.md)

@@ -8,8 +8,9 @@ The main job is `scenarios/machines/peak.toml`, the peak of 20 million people. O
 | 2. Where does the time go at full size, with no fault? | Six times that |
 | 3. Do the changes end the overload at a site's return, and the wait of 17 s? Neither shows on one machine. | As the first |
 | 4. Where does the time go at full size afterwards, and through both faults? | As the second |
-| 6. Were the late saves at a lost site those of guardians who had been sent off? One cell does not show it. | As the second, with only the two faults |
-| 5. Does a cell take its share of the storm with a site away? | One cell, 30 forwarders and 24 machines of phones |
+| 5. Were the late saves at a lost site those of guardians who had been sent off? One cell does not show it. | As the second, with only the two faults |
+
+A cell's whole share of the storm was not run, nor a refill or a move at the peak. The runs on this page took 713 core-hours.
 
 ## Before the work on speed: 431e1106
 
@@ -93,8 +94,57 @@ Phones' machines had 3 cores here. One of them lagged by seconds during the cut,
 2. Let a returning relay's catching up yield to rounds.
 3. Give relays less to do and fewer locks to share: fewer rounds and pulls for each save, and fewer hand-offs between threads.
 
-### How it was measured
+## After it: 6ef0b0ef
+
+**Six cells took 14,099 saves a second with 99.5% on time.** The machines were as many and as large as before, but others. Two relays had three cores withheld, against three with more before, so part of the gain may be luck.
+The build had 16 code units and not one. The changes are in [quicker rounds](quicker-rounds.md), [loans](rounds-of-a-save.md), [who serves](who-serves.md), [a silent site](a-silent-site.md), [a save's cost](cost-of-a-save-on-a-cell.md) and [signatures](cheaper-signatures.md).
+
+| | Measured | The limit, counted as before |
+| --- | --- | --- |
+| **How long it took** | | |
+| The load's 1.41 million saves | 100 s by the clock. The relays computed for 4,270 core-seconds: 3.0 ms a save. | 0.51 ms. We are at 5.9 times that. |
+| A confirmation, p50 / p99 | 230 / 440 ms | 68 ms. A relay may hold one for 250 ms on purpose. |
+| An acknowledgement past the earliest, p50 / p99 | 240 / 1,100 ms | 136 ms |
+| **When half, 90% and the last of the phones' machines had finished** | | |
+| Set-up | 169, 186, 220 s | 143 s |
+| The load | 102, 103, 103 s | 100 s |
+| The audit | 2, 2, 6 s | |
+| **The load, in % of the machines' cores: user code, the kernel, waiting for the disk, withheld by the host, idle** | | |
+| Relays | 25, 18, 1, 6, 50. The relay took 2.37 cores, and the tunnel 0.47. Each sent 17 MB/s, and its disk was busy 16% of the time. | |
+| Forwarders | 13, 46, 0, 4, 36. The relay took 0.22 cores, and the tunnel 0.53. | |
+| Phones | 20, 38, 4, 3, 35. Host lag was 9 ms at p50 and 94 at p99. | |
+| What a relay's threads waited for, on average | 1.2 waited for a core, 0.55 for a lock, and 0.16 for a sync. | |
+| The relays' work for each save | 3.9 rounds, 0.3 pulls and 2.5 statements | |
+| **Why the last were last** | | |
+| Set-up | The last machines were full. | |
+| The load | No machine stood out: the worst had 97.3% on time, and the median 99.6%. The two slow relays said `busy` 0.14 times a second, and made 45 commits. | |
+
+### With faults
+
+Each fault lasted from a load's 10th second to its 55th, and the site then returned and caught up. One run each. No audit found a violation, nor did any sampled history.
+
+| On time; p99 of a confirmation | No fault | A site loses power | A site is cut off |
+| --- | --- | --- | --- |
+| One cell, before | 99.5%; 2.3 s | 81.2%; 3.0 s | 98.6%; 7.1 s |
+| One cell, with all changes but who serves, and no link-time optimisation | 99.4%; 1.3 s | 99.5%; 1.4 s | 99.1%; **3.4 s** |
+| Six cells, 6ef0b0ef | 99.5%; 0.44 s | **96.0%;** 1.2 s | **97.5%;** 1.7 s |
+| Six cells, with the line's bounds in wakes, and missed offers passed on | Not run | 99.4%; 1.5 s | **98.4%; 6.4 s** |
+
+- **Six cells were worse than one,** because they [sent a lost site's guardians off](bugs/six-cells-send-off-a-lost-sites-guardians.md). In the last run no links were missing after the loss.
+- **Both cuts of six cells met a slow machine.** In the last, one of the two relays that were left of a cell had 3.3 to 4.2 cores withheld from the cut on. It and its twin then said `busy` 3,000 to 4,000 times a second. The other ten said it at most 47 times. A pair is as slow as its slower relay, and there is no third to make way for.
+- The return no longer overloads a cell. The relay that came back pulled 1,900 to 3,200 mailboxes a second and was sure after 35 s, and its twins said no `busy`.
+
+### What stands in the way
+
+| What | The measurement |
+| --- | --- |
+| A relay at half speed beside a lost site | The last cut, above. Each relay of a pair stores and checks every save, so only less work for each helps. |
+| Work that is spread thin | In 8 s of one relay under real phones, twins' offers took 34%, phones' frames 24%, trunks and twins' links 12% and the commit thread 8%. Within those, signatures were 12%, and loading and saving mailboxes about 15%. The kernel was 19%, and no function 5%. Halving the rounds saved only a tenth of the CPU. |
+| Signatures, on the benchmark `ceiling` | They are a quarter of a relay. [Eight at once](cheaper-signatures.md#the-limit-and-what-stands-in-the-way) would save up to 15%. |
+| Links | 102 forwarders held them, since a process could open only 20,000 files. So 18 machines alone are not shown. |
+
+## How it was measured
 
 Every 2 s, each machine noted `/proc/stat`, its disks' and interfaces' counts and each program's CPU time. On relays it added `/metrics`, the sockets' queues, and each thread's `schedstat`.
 Five times a second it noted which system call each of a relay's threads was in. A futex counts as a lock unless its stack pointer is that of an idle thread, so a wait for another thread's result counts too.
-Confirmations are the report's `upload online`. Rounds, pulls and statements are the relays' counts over the hosts' saves. The two runs took 204 core-hours.
+Confirmations are the report's `upload online`. Rounds, pulls and statements are the relays' counts over the hosts' saves.
