@@ -202,7 +202,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A short path for facts and receipts](short-path.md)
 - [What a phone costs outside its core](outside-the-core.md)
 - [What got worse in 0.8.0, and why](what-got-worse.md)
-- [Cells at scale](cells-at-scale.md), and [a round that needs neither the lock nor a pull](quicker-rounds.md)
+- [Cells at scale](cells-at-scale.md), [a round that needs neither the lock nor a pull](quicker-rounds.md), and [the ceiling of a cell](ceiling-of-a-cell.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Where a recovery's time goes after ten years](recovery-in-year-ten.md)
 

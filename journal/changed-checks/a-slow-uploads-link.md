@@ -1,6 +1,6 @@
 # A slow link that held up the twins too
 
-This has had no second reading.
+The last tester of cells (a model) read it, and judged it as strict. It no longer covers, by accident, an upload that changes relay midway.
 
 `an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one` slows all that a relay receives, to stand for a phone's slow link. At 100 KB/s the twins' replies then waited behind the photo for over 2 s.
 So the relay sent the phone to a twin with no limit, after 9.2 s of an upload of 20 s. It lasted that long only because one late reply to the first round broke the silence.

@@ -1,6 +1,6 @@
 # The real run of `never-together` deletes earlier
 
-This has had no second reading.
+The last tester of cells (a model) read it, and judged it as strict, but for a delete within 200 ms, which the test's slack never promised.
 
 **Was.** The script deletes at 770 s, and that phone goes offline at 780 s. At a speed of 50 the delete had 200 ms to be synced and sent, though the test lets a host lag by 500 ms. If it misses that window, it cannot be acknowledged before the end.
 It failed once in CI on a busy machine, with "line 14: never done". That history was not kept, so the cause is inferred. A delete at 779.99 s gives the same line and counts. Freezing the relays for those ten seconds does not, so the phone's own syncs are the likely cause.

@@ -1,6 +1,6 @@
 # Checks that allowed a minute for news round a broken link
 
-Both are stricter now, and have had no second reading.
+Both are stricter now. The last tester of cells (a model) read them, and noted that neither still shows the tour as the last resort.
 
 | Check | Allowed | Allows now |
 | --- | --- | --- |

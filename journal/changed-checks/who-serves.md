@@ -1,6 +1,6 @@
 # Three checks follow the rule of who serves
 
-This has had no second reading.
+The last tester of cells (a model) read them, and judged the first and the third as strict. **The second is looser on time:** it demanded wakes within 8 s, and now allows 30. To mend it, give the tablet two addresses and demand several wakes of 8 s.
 
 | Check | Was | Is |
 | --- | --- | --- |

@@ -51,7 +51,9 @@ impl Shared {
         self.log.synced.forget_before(saved.start);
         self.log.sync()?;
         self.log.synced.sync();
-        dead.iter().try_for_each(|segment| self.log.remove(segment))?;
+        // Removing one opens its file, which stays open until the segment is dropped.
+        drop(emptied);
+        dead.into_iter().try_for_each(|segment| self.log.remove(&segment))?;
         if self.log.reserve.is_in_use() { self.lay_reserve(*saved) } else { Ok(()) }
     }
 

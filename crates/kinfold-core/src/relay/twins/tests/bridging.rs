@@ -71,3 +71,22 @@ fn nothing_is_passed_on_while_a_site_is_whole_away_or_catching_up() {
         assert_eq!(trio.rounds_since(before), [3, 0, 0]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the third lacks it")]
+fn known_issue_news_goes_round_a_broken_link_though_the_third_has_just_paused() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.cut(A, C);
+    trio.run(NOTICED_MS);
+    trio.stall(B, C);
+    assert!(trio.upload(A, &people, [goods]));
+    trio.run(NOTICED_MS);
+    trio.stalled.clear();
+    trio.run(1_500);
+    assert!(trio.holds(C, &people, head));
+    let (goods, head) = save(&people, 0, Some(head), 2);
+    assert!(trio.upload(A, &people, [goods]));
+    trio.run(2 * NOTICED_MS);
+    assert!(trio.holds(C, &people, head), "the third lacks it");
+}
