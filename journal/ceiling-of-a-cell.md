@@ -1,9 +1,14 @@
 # The ceiling of a cell, old against new
 
-**The target of twice 1f96463d is missed.** On four cores a relay, the gain is within the noise. On eight it is 1.5 to 1.7 times. What has changed most is that a cell no longer collapses.
+**The target of twice 1f96463d is missed.** On four cores a relay, the gain is 1.2 times. On eight it is 1.5 to 1.7, on a noisy host. What has changed most is that a cell no longer collapses.
 
-The benchmark is `relay -- ceiling`, with a site killed. These are three runs in turns of 1f96463d and 5656e0e9, built with 16 code units, on a 32-core AMD EPYC without AVX-512.
-The host was not quiet. The machine's cores waited for it for 0.5, 1,236 and 87 s in the old program's runs, and for 115, 196 and 173 s in the new one's.
+The benchmark is `relay -- ceiling`, with a site killed: three runs in turns, built with 16 code units, on a 32-core AMD EPYC without AVX-512.
+
+| Four cores, on a quiet host | 1f96463d | 529a5b0a |
+| --- | --- | --- |
+| Saves a second | 5,843, 5,639, 5,784 | 6,761, 7,630, 6,956 |
+
+The other trials are of an earlier commit, and their host was not quiet. The machine's cores waited for it for 0.5, 1,236 and 87 s in the old program's runs, and for 115, 196 and 173 s in the new one's.
 
 | | 1f96463d | 5656e0e9 | Target |
 | --- | --- | --- | --- |
@@ -25,4 +30,9 @@ The host was not quiet. The machine's cores waited for it for 0.5, 1,236 and 87 
 
 ## Wrong answers in the trials marked †
 
-In these, 7 to 125 puppets got `Done` without the facts that they expected. The cause is not traced.
+In these, 7 to 125 puppets got `Done` without the facts that they expected. **The benchmark's set-up was at fault.**
+It founded a band in one call and gave its first facts in a second. Once late relays made way, the second could meet a twin that answered `Missed`, and a puppet ignores that word.
+
+With that set-up put back, 10 of 10 overloaded trials had wrong answers, 579 in all, and each was about a journal that had heard `Missed` during set-up. With one call, none of 13 had any.
+
+A puppet still ignores `Missed`, where a phone asks and gives again. So the same false alarm can return, and some receipts that a shed guardian gives are counted though no relay took them.
