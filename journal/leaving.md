@@ -45,7 +45,8 @@ At other times the cost is one look at the list of recent statements for each pu
 
 A device that the owner retires herself also fails its `sync` as `missing` if others save before its removal commits.
 
-## What is left
+## What was left
 
 The proposal lasts for one epoch. If anything else wins that, the device gets facts until the remover wakes again. The same goes for a second stolen device, whose removal waits behind the first.
 To carry the proposal over would keep a device cut off for good if its remover never returns.
+[A later rule](a-removal-lasts.md) does so all the same, and drops the exception for a device that removes its remover.

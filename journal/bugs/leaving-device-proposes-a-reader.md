@@ -6,6 +6,6 @@
 - **Fix:** a proposal gives its newcomers no facts while its proposer is leaving.
 - **Argument (R11):** this only takes facts from a phone that has no seat, and by the test that takes them from its proposer. So all that the model shows for that device holds for the phone, and the model is unchanged.
   No step waits for it that a thief could not hold up before: an owner whom he removes first gives her newcomers the facts back as she gets her own, by removing him.
-- **Test:** `nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving`.
+- **Test:** `nor_does_a_phone_that_it_proposes_as_a_guardian`.
 - **Cost:** an honest guardian change waits if its device is being removed.
-- **Left open:** a removal that loses its epoch (`known_issue_a_stolen_device_gets_no_later_save_though_its_rotation_beats_the_removal`), and one that waits behind another.
+- **Fixed later:** [a removal that loses its epoch](stolen-device-reads-past-its-removal.md), and one that waits behind another.

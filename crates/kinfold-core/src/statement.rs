@@ -234,7 +234,7 @@ impl Kind {
 
     /// Whether it may change who can read the journal.
     pub fn may_change_access(self) -> bool {
-        self.is_agreement() || self.is_public()
+        self.is_agreement() || self.is_public() || self == Self::Envelope(Topic::DROPPING)
     }
 
     /// Whether those who may read only the commits may read it too.

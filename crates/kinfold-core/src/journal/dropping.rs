@@ -1,22 +1,26 @@
-//! Whether a device's key is on its way out, which a look-up must doubt.
+//! Which devices' keys are on their way out. A look-up doubts those, and a leaving device gets no facts (R11).
 //!
 //! A proposal ends with its epoch, and its device may sleep for long before it makes it again. So each
 //! device also says in a letter which keys its open operations will drop.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
+use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
 use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::{Kind, Letter, Slot, Topic};
-use crate::{PeerKey, Result, Role};
+use crate::statement::{Body, Item, Kind, Letter, Section, Slot, Topic};
+use crate::{Hash, PeerKey, Result, Role};
 
 /// A device's open operations that drop a key.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Dropping(pub Vec<KeyDrop>);
 
 impl Letter for Dropping {
-    const TOPIC: Topic = Topic(7);
+    const TOPIC: Topic = Topic::DROPPING;
     const AUTHORS: &[Role] = &[Role::Device];
 }
 
@@ -29,38 +33,82 @@ pub(crate) struct KeyDrop {
     pub since: u64,
 }
 
+/// The removals of other phones that a device has in its vault.
+pub(crate) struct QueuedRemovals {
+    pub by: PeerKey,
+    pub drops: Vec<KeyDrop>,
+}
+
+/// A removal that a device has asked for, and that has not ended.
+#[derive(Clone, Copy)]
+pub(crate) struct Removal {
+    pub by: PeerKey,
+    /// It may have no seat, or none yet.
+    pub of: PeerKey,
+    /// The proposal or letter that says so, unless that has gone with an earlier seat.
+    pub said: Option<Item>,
+}
+
+/// The removals that were last worked out, since each run that is passed on asks for them.
+#[derive(Default)]
+pub(super) struct KnownRemovals(RefCell<Option<(Grounds, Vec<Removal>)>>);
+
+/// What removals follow from: the roster's state, the sum of the proposals and letters, and how many
+/// devices have woken in their seats.
+type Grounds = (Hash, u64, usize);
+
 impl Journal {
+    /// The open removals. Each lasts until it is committed, or its device gives it up or leaves.
+    pub fn removals(&self, rows: &mut Rows) -> Result<Vec<Removal>> {
+        if let Some(known) = self.removals_at_hand() {
+            return Ok(known);
+        }
+        let mut open = self.removals_in_letters(rows)?;
+        for said in self.statements(rows, Section::of(self.epoch.number), Kind::Proposal)? {
+            if let Body::Proposal(proposal) = &said.body
+                && let Some(of) = proposal.removed_phone(&self.epoch)
+                && let Some(by) = self.epoch.device(said.author).map(|it| it.seat.phone())
+            {
+                open.push(Removal { by, of, said: self.item(rows, said.slot())? });
+            }
+        }
+        self.known_removals.0.replace(Some((self.grounds_of_removals(), open.clone())));
+        Ok(open)
+    }
+
+    /// The same, if no row need be read for that.
+    pub fn removals_at_hand(&self) -> Option<Vec<Removal>> {
+        let known = self.known_removals.0.borrow();
+        known.as_ref().filter(|it| it.0 == self.grounds_of_removals()).map(|it| it.1.clone())
+    }
+
+    /// Whether this device has queued a removal that its letter lacks, so that no peer can know of it.
+    pub fn has_unsaid_removal(&self, rows: &mut Rows) -> Result<bool> {
+        let Some(queued) = &self.queued_removals else { return Ok(false) };
+        let Some(device) = self.epoch.device_on(queued.by) else { return Ok(false) };
+        let said = self.letter::<Dropping>(rows, device.seat.key, None)?.unwrap_or_default();
+        Ok(queued.drops.iter().any(|it| !said.0.contains(it)))
+    }
+
     /// Whether something that drops a device's key is open, and needs no further yes or wait.
     pub fn is_dropping_a_key(&self, rows: &mut Rows) -> Result<bool> {
         let (poll, epoch) = (self.poll(rows)?, &self.epoch);
-        let eligible = poll.eligible(self);
-        if poll.proposals.iter().any(|(id, proposal)| {
-            (eligible.contains(id) || proposal.removed_phone(epoch).is_some())
-                && epoch.follow(proposal).is_ok_and(|next| next.removal > epoch.number)
-        }) {
+        let mut eligible = poll.eligible(self).into_iter().filter_map(|id| poll.proposal(id));
+        if eligible.any(|it| epoch.follow(it).is_ok_and(|next| next.removal > epoch.number))
+            || self.removals(rows)?.iter().any(|it| epoch.device_on(it.of).is_some())
+        {
             return Ok(true);
         }
         let mut drops = Vec::new();
         for device in &epoch.devices {
             drops.extend(self.dropping_by(rows, device)?.0);
         }
-        for device in &epoch.devices {
-            let phone = device.seat.phone();
-            let last = |removes| {
-                let named = drops.iter().filter(|it| (it.phone, it.removes) == (phone, removes));
-                named.map(|it| it.since).max()
-            };
-            // In its first epoch, a new key counts only once it has its approvals.
-            if last(false).is_some_and(|since| (device.joined..epoch.number).contains(&since)) {
-                return Ok(true);
-            }
-            if let Some(since) = last(true)
-                && !self.has_removed(rows, phone, since)?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        // In its first epoch, a new key counts only once it has its approvals.
+        Ok(epoch.devices.iter().any(|device| {
+            let named = drops.iter().filter(|it| it.phone == device.seat.phone() && !it.removes);
+            let last = named.map(|it| it.since).max();
+            last.is_some_and(|since| (device.joined..epoch.number).contains(&since))
+        }))
     }
 
     /// What `device` has last said. Its earlier seat speaks for it until it has woken in this one.
@@ -72,7 +120,8 @@ impl Journal {
         if self.item(rows, Slot::new(0, Kind::Challenge, seat, 0))?.is_some() {
             return Ok(Dropping::default());
         }
-        Ok(rows.get(&self.inherited_key(device))?.unwrap_or_default())
+        let inherited = (device.joined > 0).then(|| rows.get(&self.inherited_key(device)));
+        Ok(inherited.transpose()?.flatten().unwrap_or_default())
     }
 
     /// Call it as the `old` epoch ends, while its letters are there. A letter goes with its seat, but a
@@ -100,14 +149,31 @@ impl Journal {
         self.key(Table::Dropping).number(device.number.into())
     }
 
-    /// Whether a commit has removed or barred `phone` in epoch `since` or later.
-    fn has_removed(&self, rows: &mut Rows, phone: PeerKey, since: u64) -> Result<bool> {
-        for number in since..self.epoch.number {
-            let (winner, epoch) = (self.winner(rows, number)?, self.epoch_at(rows, number)?);
-            if winner.bars(phone) || winner.removed_phone(&epoch) == Some(phone) {
-                return Ok(true);
+    fn grounds_of_removals(&self) -> Grounds {
+        let of_kind = |kind| self.root.recent.iter().filter(move |it| it.slot.kind == kind);
+        let said = of_kind(Kind::Proposal).chain(of_kind(Kind::Envelope(Dropping::TOPIC)));
+        let sum = said.fold(0u64, |sum, item| sum.wrapping_add(item.id));
+        (self.epoch.state, sum, of_kind(Kind::Challenge).count())
+    }
+
+    /// The removals in the devices' letters, but for those of a phone that a commit has removed or barred since.
+    fn removals_in_letters(&self, rows: &mut Rows) -> Result<Vec<Removal>> {
+        let mut asked = BTreeMap::new();
+        for device in &self.epoch.devices {
+            let said = self.item(rows, Dropping::TOPIC.slot(device.seat.key, None))?;
+            let drops = self.dropping_by(rows, device)?.0.into_iter().filter(|it| it.removes);
+            for KeyDrop { phone, since, .. } in drops.take(OPERATIONS_MAX + DEVICES_MAX) {
+                asked.insert((since, device.seat.phone(), phone), said);
             }
         }
-        Ok(false)
+        let first = asked.first_key_value().map_or(u64::MAX, |((since, ..), _)| *since);
+        for number in first..self.epoch.number {
+            let winner = self.winner(rows, number)?;
+            let removed = winner.removed_phone(&self.epoch_at(rows, number)?);
+            asked.retain(|&(since, _, of), _| {
+                since > number || !(removed == Some(of) || winner.bars(of))
+            });
+        }
+        Ok(asked.into_iter().map(|((_, by, of), said)| Removal { by, of, said }).collect())
     }
 }

@@ -49,7 +49,7 @@ pub use self::away::ObjectName;
 pub(crate) use self::away::{Away, Load, Usage};
 pub(crate) use self::compaction::{Check, Compactions, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
-pub(crate) use self::dropping::{Dropping, KeyDrop};
+pub(crate) use self::dropping::{Dropping, KeyDrop, QueuedRemovals, Removal};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::{Kept, Work};
@@ -73,8 +73,9 @@ pub(crate) struct Journal {
     pub epoch: Epoch,
     /// What was stored since the node last looked.
     pub news: Vec<News>,
-    /// On a device of this journal: the removal that it is to propose next. The node sets it from its vault.
-    pub queued_removal: Option<QueuedRemoval>,
+    /// On a device of this journal: the removals that it has asked for. The node sets them from its vault.
+    pub queued_removals: Option<QueuedRemovals>,
+    known_removals: dropping::KnownRemovals,
     retired: retired::Retired,
     orphaned: orphaned::Orphaned,
     stranded: stranded::Stranded,
@@ -88,13 +89,6 @@ pub(crate) struct Journal {
     summary_bytes: u64,
     /// The roster's part of that, once it is known.
     roster_bytes: Option<u64>,
-}
-
-/// The phones of a removal.
-#[derive(Clone, Copy)]
-pub(crate) struct QueuedRemoval {
-    pub by: crate::PeerKey,
-    pub of: crate::PeerKey,
 }
 
 /// The roster's state, the tips, and the sums of the recent statements and of the older ones.
@@ -247,7 +241,8 @@ impl Journal {
     pub fn empty(id: JournalId) -> Self {
         let (root, epoch, news, retired, orphaned, roster_bytes) = Default::default();
         Self {
-            queued_removal: None,
+            queued_removals: None,
+            known_removals: dropping::KnownRemovals::default(),
             id,
             root,
             epoch,

@@ -80,12 +80,6 @@ impl Journal {
         self.root.recent.iter().any(|item| item.slot.kind == kind)
     }
 
-    /// Whether a device has proposed anything in the current epoch.
-    pub fn has_proposals(&self) -> bool {
-        let open = (Section::of(self.epoch.number), Kind::Proposal);
-        self.root.recent.iter().any(|item| (item.slot.section, item.slot.kind) == open)
-    }
-
     /// Whether the phone in a holder's `seat` has been removed by its own owner.
     pub fn is_revoked(&self, seat: SeatKey) -> bool {
         let mut revoked = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Revoked);

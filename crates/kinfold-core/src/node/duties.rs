@@ -165,8 +165,8 @@ impl Node {
             self.report_lost_seat(journal, proof)?;
             self.report_behind(journal, proof)?;
             self.guardian(journal.id).report_room(journal, proof)?;
-
             self.owner().object_while_behind(journal, proof)?;
+            self.owner().publish_dropping(journal, proof)?;
         }
         if !seated && self.env.own_journal() == Some(journal.id) {
             self.owner().serve_owner(journal, None)?;

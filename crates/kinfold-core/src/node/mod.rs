@@ -229,7 +229,7 @@ impl Node {
     ) -> Result<T> {
         self.env.check_not_moving()?;
         let mut journal = self.cache.take(&mut self.env.rows, id)?;
-        journal.queued_removal = self.env.queued_removal(id);
+        journal.queued_removals = self.env.queued_removals(id);
         let bytes_before = journal.total_bytes();
         let result = work(self, &mut journal);
         if let Err(Error::Disk(_)) = result {

@@ -1,11 +1,13 @@
 //! What a journal has newly stored means for the app and the vault.
 
+use std::collections::BTreeSet;
+
 use super::Env;
 use super::env::heard::Want;
 use super::health::{challenged_at_s, voids_proofs};
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
-use crate::statement::Body;
+use crate::statement::{Body, Kind, Statement, Topic};
 use crate::{Event, Result, Role};
 
 impl Env {
@@ -45,12 +47,8 @@ impl Env {
                 if statement.body == Body::Revoked {
                     self.emit(Event::Revoked(id));
                 }
-                if let Body::Proposal(proposal) = &statement.body
-                    && let Some(phone) = proposal.removed_phone(&journal.epoch)
-                    && foreign
-                    && self.own_journal() == Some(id)
-                {
-                    self.emit(Event::Leaving(phone));
+                if foreign && self.own_journal() == Some(id) {
+                    self.tell_of_removals(journal, statement)?;
                 }
                 let asks = match &statement.body {
                     Body::Proposal(proposal) => proposal.question().is_some(),
@@ -76,6 +74,22 @@ impl Env {
             }
         }
         Ok(false)
+    }
+
+    /// Tells the app of the devices that `statement` removes. A letter that comes with its proposal tells nothing more.
+    fn tell_of_removals(&mut self, journal: &Journal, statement: &Statement) -> Result<()> {
+        let mut leaving = BTreeSet::new();
+        if let Body::Proposal(proposal) = &statement.body {
+            leaving.extend(proposal.removed_phone(&journal.epoch));
+        } else if statement.kind() == Kind::Envelope(Topic::DROPPING) {
+            let open = journal.removals(&mut self.rows)?;
+            let open = open.iter().filter_map(|it| Some((it.said?.slot, it.of)));
+            leaving.extend(open.clone().filter(|it| it.0 == statement.slot()).map(|it| it.1));
+            open.filter(|it| it.0.kind == Kind::Proposal).for_each(|it| _ = leaving.remove(&it.1));
+            leaving.retain(|phone| journal.epoch.device_on(*phone).is_some());
+        }
+        leaving.into_iter().for_each(|phone| self.emit(Event::Leaving(phone)));
+        Ok(())
     }
 
     /// Lets go of this phone's new facts once they are too many to push, so that a long job need not

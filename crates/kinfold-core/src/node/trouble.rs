@@ -46,17 +46,16 @@ impl Node {
         Ok(members)
     }
 
-    /// The phones whose removal this phone has queued, or any device has proposed.
+    /// The phones whose removal this phone has queued, or any device has asked for.
     fn leaving(&mut self, journal: &Journal) -> Result<Vec<PeerKey>> {
-        let poll = journal.poll(&mut self.env.rows)?;
-        let proposed = poll.proposals.values().filter_map(|it| it.removed_phone(&journal.epoch));
+        let asked = journal.removals(&mut self.env.rows)?.into_iter().map(|it| it.of);
         let own = self.env.vault.own();
         let open = own.open.iter().filter(|_| own.journal == Some(journal.id));
         let queued = open.filter_map(|operation| match operation.intent {
             Intent::RemoveDevice(phone) => Some(phone),
             _ => None,
         });
-        Ok(proposed.chain(queued).collect())
+        Ok(asked.chain(queued).collect())
     }
 
     /// Says that this guardian has fetched all that a peer has and is still behind, or that it no

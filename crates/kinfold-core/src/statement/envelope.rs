@@ -58,6 +58,9 @@ pub(crate) trait Letter: Serialize + DeserializeOwned {
 }
 
 impl Topic {
+    /// The one whose letters decide who gets facts (R11).
+    pub const DROPPING: Self = Self(7);
+
     pub fn slot(self, author: SeatKey, device: Option<SeatKey>) -> Slot {
         Slot::new(0, Kind::Envelope(self), author, device.map_or(0, |it| Hash(it.0).short()))
     }

@@ -1,12 +1,14 @@
 //! Who may read what of a journal.
 
+use std::collections::BTreeSet;
+
 use crate::fact::Envelope;
-use crate::journal::{Cut, Journal};
+use crate::journal::{Cut, Journal, Removal};
 use crate::proposal::{Change, Motion};
 use crate::roster::Seat;
 use crate::rows::Rows;
-use crate::statement::{Body, Kind, Section, Slot, Statement};
-use crate::{IdentityId, PeerKey, Request, Result, SeatKey};
+use crate::statement::{Item, Kind, Statement};
+use crate::{IdentityId, PeerKey, Request, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Access {
@@ -27,8 +29,8 @@ pub(crate) struct Reader {
     is_trusted: bool,
     /// It was leaving at the last review, and so must be told when it can have facts again.
     was_leaving: bool,
-    /// The removals that were open then.
-    removals: Box<[Slot]>,
+    /// The ids of the statements that told of a removal then.
+    removals: Box<[u64]>,
 }
 
 /// How that has changed since it was last worked out.
@@ -37,71 +39,49 @@ pub(crate) struct Review {
     pub has_risen: bool,
     /// Its access is lower, or it has begun to leave.
     pub has_fallen: bool,
-    /// A further proposal must reach it before any fact.
+    /// A further removal must reach it before any fact.
     pub has_new_removal: bool,
 }
 
 /// The open removals of devices, which decide who gets a journal's facts (R11).
 ///
-/// A *leaving* device gets none. Nor must another replica get a later save without the proposal, since it
-/// would pass that on. So while a removal is open, facts go only in answer to a comparison, behind the
-/// commits and the proposals.
+/// A *leaving* device gets none: one whose removal another device has asked for. Nor must another replica get a
+/// later save without hearing of the removal, since it would pass that on. So while one is open, facts go only in
+/// answer to a comparison, behind the commits and the statements that tell of it.
 pub(crate) struct Removals {
-    proposed: Vec<Removal>,
-    /// This device is about to propose one that nobody has proposed in this epoch, so no peer can know of it.
-    is_unproposed: bool,
-}
-
-struct Removal {
-    slot: Slot,
-    by: SeatKey,
-    of: SeatKey,
+    open: Vec<Removal>,
+    /// This device has asked for one of which no peer can know yet.
+    is_unsaid: bool,
 }
 
 impl Removals {
     pub fn of(journal: &Journal, rows: &mut Rows) -> Result<Self> {
-        let mut proposed = Vec::new();
-        let all = journal.statements(rows, Section::of(journal.epoch.number), Kind::Proposal)?;
-        for said in &all {
-            if let Body::Proposal(proposal) = &said.body
-                && let Some(&Change::RemoveDevice(of)) = proposal.change()
-            {
-                proposed.push(Removal { slot: said.slot(), by: said.author, of });
-            }
-        }
-        let seat = |phone| Some(journal.epoch.device_on(phone)?.seat.key);
-        let queued = journal.queued_removal.and_then(|it| seat(it.by).zip(seat(it.of)));
-        let is_unproposed = match queued.filter(|(_, of)| proposed.iter().all(|it| it.of != *of)) {
-            Some((by, of)) => journal.poll(rows)?.has_place_for(by, &Change::RemoveDevice(of)),
-            None => false,
-        };
-        Ok(Self { proposed, is_unproposed })
+        let mut open = journal.removals(rows)?;
+        open.retain(|it| it.by != it.of);
+        Ok(Self { open, is_unsaid: journal.has_unsaid_removal(rows)? })
     }
 
     /// Whether facts may go to a peer that has not said which commits it holds.
     pub fn allow_unasked_facts(&self) -> bool {
-        self.proposed.is_empty() && !self.is_unproposed
+        self.open.is_empty() && !self.is_unsaid
     }
 
     /// The statements that must reach `peer` before any fact, or `None` if it gets no facts.
-    pub(super) fn before_facts_to(&self, journal: &Journal, peer: PeerKey) -> Option<Vec<Slot>> {
-        let is_withheld = self.is_unproposed || self.is_leaving(journal, peer);
-        (!is_withheld).then(|| self.slots().collect())
+    pub(super) fn before_facts_to(
+        &self,
+        journal: &Journal,
+        peer: PeerKey,
+    ) -> Option<BTreeSet<Item>> {
+        let is_withheld = self.is_unsaid || self.is_leaving(journal, peer);
+        (!is_withheld).then(|| BTreeSet::from_iter(self.said()))
     }
 
-    fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.proposed.iter().map(|it| it.slot)
+    fn said(&self) -> impl Iterator<Item = Item> {
+        self.open.iter().filter_map(|it| it.said)
     }
 
-    /// Whether a device proposes the removal of `phone`, and `phone` does not propose that one's. So an owner
-    /// whom a thief removes first gets her facts back by removing him.
     fn is_leaving(&self, journal: &Journal, phone: PeerKey) -> bool {
-        journal.epoch.device_on(phone).is_some_and(|it| self.is_seat_leaving(it.seat.key))
-    }
-
-    fn is_seat_leaving(&self, seat: SeatKey) -> bool {
-        let is_answered = |by| self.proposed.iter().any(|it| (it.by, it.of) == (seat, by));
-        self.proposed.iter().any(|it| it.of == seat && !is_answered(it.by))
+        self.open.iter().any(|it| it.of == phone) && journal.epoch.device_on(phone).is_some()
     }
 }
 
@@ -156,11 +136,11 @@ impl Reader {
         let open = Removals::of(journal, rows)?;
         let is_leaving = open.is_leaving(journal, self.peer);
         let was_leaving = std::mem::replace(&mut self.was_leaving, is_leaving);
-        let known = std::mem::replace(&mut self.removals, open.slots().collect());
+        let known = std::mem::replace(&mut self.removals, open.said().map(|it| it.id).collect());
         Ok(Review {
             has_risen: self.access > before || (was_leaving && !is_leaving),
             has_fallen: self.access < before || (is_leaving && !was_leaving),
-            has_new_removal: open.slots().any(|slot| !known.contains(&slot)),
+            has_new_removal: open.said().any(|it| !known.contains(&it.id)),
         })
     }
 
@@ -187,7 +167,9 @@ impl Reader {
                     if circle.guardians.iter().any(|seat| is_held_by(journal, seat, self.peer)) =>
                 {
                     // Or a thief would fetch the facts with another phone.
-                    match Removals::of(journal, rows)?.is_seat_leaving(*proposer) {
+                    let open = Removals::of(journal, rows)?;
+                    let proposer = journal.epoch.device(*proposer);
+                    match proposer.is_some_and(|it| open.is_leaving(journal, it.seat.phone())) {
                         true => Access::Commits,
                         false => Access::Full,
                     }

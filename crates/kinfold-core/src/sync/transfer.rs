@@ -2,7 +2,7 @@
 //!
 //! Commits go first, then statements, then facts. So a vote never waits for a backlog.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::access::opens_to_removed;
 use super::key_shares::KeyShares;
@@ -12,7 +12,7 @@ use crate::fact::Run;
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
-use crate::statement::{Body, Kind, Logs, Section, Slot, Statement};
+use crate::statement::{Body, Item, Kind, Logs, Section, Slot, Statement};
 use crate::wire::{Chunks, Done, Message, Stretch};
 use crate::{Head, Lane, LogId, PeerKey, Result};
 
@@ -23,8 +23,8 @@ pub(crate) struct Transfer {
     /// The next commit.
     chain: u64,
     slots: VecDeque<Slot>,
-    /// The proposed removals that it has put ahead of its facts.
-    removals: Vec<Slot>,
+    /// The statements about removals that it has put ahead of its facts.
+    removals: BTreeSet<Item>,
     key_shares: Option<KeyShares>,
     /// The facts that the peer holds or has been sent, unless it gets none.
     facts: Option<Cut>,
@@ -72,7 +72,7 @@ impl Transfer {
             peer: None,
             chain,
             slots,
-            removals: Vec::new(),
+            removals: BTreeSet::new(),
             key_shares: None,
             facts,
             chunks,
@@ -148,7 +148,7 @@ impl Transfer {
         self.facts.is_some()
             && self.slots.is_empty()
             && self.chain >= journal.root.chain
-            && !journal.has_proposals()
+            && journal.removals_at_hand().is_some_and(|it| it.is_empty())
     }
 
     pub(super) fn note_sent_by_peer(&mut self, run: &Run) {
@@ -258,17 +258,17 @@ impl Transfer {
         }
     }
 
-    /// Says whether the peer may have facts now, and queues the proposals that must go first. A removal
-    /// may have been proposed since the last page, and a save made after it.
+    /// Says whether the peer may have facts now, and queues the statements that must go first. A removal
+    /// may have been asked for since the last page, and a save made after it.
     fn heed_removals(&mut self, journal: &Journal, rows: &mut Rows) -> Result<bool> {
         let Some(peer) = self.peer.filter(|_| self.lacks_any(journal)) else { return Ok(true) };
-        let Some(slots) = Removals::of(journal, rows)?.before_facts_to(journal, peer) else {
+        let Some(said) = Removals::of(journal, rows)?.before_facts_to(journal, peer) else {
             return Ok(false);
         };
-        let is_new = |slot: &Slot| !self.removals.contains(slot) && !self.slots.contains(slot);
-        let new = Vec::from_iter(slots.iter().copied().filter(is_new));
+        let new = said.difference(&self.removals).map(|it| it.slot);
+        let new = Vec::from_iter(new.filter(|slot| !self.slots.contains(slot)));
         self.slots.extend(new);
-        self.removals = slots;
+        self.removals = said;
         Ok(true)
     }
 

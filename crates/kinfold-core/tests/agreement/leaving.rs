@@ -1,60 +1,69 @@
 //! A save that is made after "remove" never reaches the removed device while that removal is open (R11).
 //!
-//! The owner's phone and three other replicas pass on a commit, the proposal and the save, in any order, on
-//! links that may break after any message. A replica that lacks the commit drops the proposal, but keeps the
-//! save. The rule is restated here.
+//! The owner's phone and three other replicas pass on two commits, the word of the removal and the save, in any
+//! order, on links that may break after any message. A replica that lacks the first commit drops the word, but keeps
+//! the save. The second commit is the thief's, and he may ask for his remover's removal. The rule is restated here.
 
 use stateright::{Model, Property};
 
 use crate::{exhaust, refute};
 
 const UNREAD: &str = "no replica would give the save to the leaving device";
-const SPREADS: &str = "the save reaches every other replica";
+const SPREADS: &str = "the save reaches every other replica, past all that the thief does";
 
 /// The first is the owner's phone.
 const REPLICAS: usize = 4;
 
 #[derive(Clone, Copy)]
 struct Rule {
-    /// A replica that holds the proposal gives the device no facts.
+    /// A replica that holds the word gives the device no facts.
     shuns: bool,
     /// The phone gives no facts while the removal is only queued.
     holds_while_queued: bool,
-    /// Facts are pushed while a removal is open, behind its proposal but with no commits.
+    /// Facts are pushed while a removal is open, behind its word but with no commits.
     pushes: bool,
+    /// The word is a letter. Otherwise it is the proposal, which goes with its epoch.
+    lasts: bool,
+    /// A device gets facts again by removing its remover.
+    yields: bool,
 }
 
-const PRODUCTION: Rule = Rule { shuns: true, holds_while_queued: true, pushes: false };
+const PRODUCTION: Rule =
+    Rule { shuns: true, holds_while_queued: true, pushes: false, lasts: true, yields: false };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Good {
     Commit,
-    Proposal,
+    ThiefsCommit,
+    Word,
+    ThiefsWord,
     Save,
 }
 
-const IN_ORDER: [Good; 3] = [Good::Commit, Good::Proposal, Good::Save];
+const IN_ORDER: [Good; 5] =
+    [Good::Commit, Good::ThiefsCommit, Good::Word, Good::ThiefsWord, Good::Save];
 
 /// What each replica holds, by [`Good`].
-type State = [[bool; 3]; REPLICAS];
+type State = [[bool; IN_ORDER.len()]; REPLICAS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Action {
-    Propose,
+    /// It is made at a replica, or comes there from outside these four.
+    Make(usize, Good),
     /// Of all goods in order, those from `first` on and below `end` get through.
-    Give {
-        from: usize,
-        to: usize,
-        first: usize,
-        end: usize,
-    },
+    Give { from: usize, to: usize, first: usize, end: usize },
 }
 
 impl Rule {
     /// Whether replica `at` holds the save, and nothing keeps it from giving that to other replicas.
     fn passes_on(self, state: &State, at: usize) -> bool {
-        let [_, has_proposal, has_save] = state[at];
-        has_save && (at > 0 || has_proposal || !self.holds_while_queued)
+        let [_, _, has_word, _, has_save] = state[at];
+        has_save && (at > 0 || has_word || !self.holds_while_queued)
+    }
+
+    fn take(self, held: &mut [bool; IN_ORDER.len()], good: Good) {
+        held[good as usize] |= matches!(good, Good::Commit | Good::Save) || held[0];
+        held[Good::Word as usize] &= self.lasts || !held[Good::ThiefsCommit as usize];
     }
 }
 
@@ -64,29 +73,29 @@ impl Model for Rule {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state[0] = [true, false, true];
+        [Good::Commit, Good::Save].into_iter().for_each(|good| self.take(&mut state[0], good));
         vec![state]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        let all =
-            itertools::iproduct!(0..REPLICAS, 1..REPLICAS, 0..=usize::from(self.pushes), 1..=3);
+        let firsts = [0, Good::Word as usize].into_iter().take(1 + usize::from(self.pushes));
+        let all = itertools::iproduct!(0..REPLICAS, 0..REPLICAS, firsts, 1..=IN_ORDER.len());
         actions.extend(all.map(|(from, to, first, end)| Action::Give { from, to, first, end }));
-        actions.push(Action::Propose);
+        let thiefs = itertools::iproduct!(0..REPLICAS, [Good::ThiefsCommit, Good::ThiefsWord]);
+        actions.extend(thiefs.chain([(0, Good::Word)]).map(|(at, good)| Action::Make(at, good)));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
         match action {
-            Action::Propose => next[0][Good::Proposal as usize] = true,
+            Action::Make(at, good) => self.take(&mut next[at], good),
             Action::Give { from, to, first, end } => {
-                for &good in &IN_ORDER[first..end] {
-                    next[to][good as usize] |= match good {
-                        Good::Commit => state[from][good as usize],
-                        Good::Proposal => state[from][good as usize] && next[to][0],
-                        Good::Save => self.passes_on(state, from),
-                    };
-                }
+                let gives = |good: &Good| match good {
+                    Good::Save => self.passes_on(state, from),
+                    _ => state[from][*good as usize],
+                };
+                let goods = IN_ORDER.into_iter().take(end).skip(first);
+                goods.filter(gives).for_each(|good| self.take(&mut next[to], good));
             }
         }
         (next != *state).then_some(next)
@@ -95,11 +104,14 @@ impl Model for Rule {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(UNREAD, |rule, state| {
-                let shuns = |at: usize| rule.shuns && state[at][Good::Proposal as usize];
-                (0..REPLICAS).all(|at| shuns(at) || !rule.passes_on(state, at))
+                (0..REPLICAS).all(|at| {
+                    let [_, _, has_word, has_thiefs_word, _] = state[at];
+                    let shuns = rule.shuns && has_word && !(rule.yields && has_thiefs_word);
+                    shuns || !rule.passes_on(state, at)
+                })
             }),
             Property::<Self>::sometimes(SPREADS, |_, state| {
-                state.iter().all(|it| it[Good::Save as usize])
+                state.iter().flatten().all(|holds| *holds)
             }),
         ]
     }
@@ -112,8 +124,10 @@ fn no_order_of_gifts_brings_a_later_save_to_a_leaving_device() {
 
 #[test]
 fn each_part_of_the_rule_is_needed_and_0_9_0_had_none() {
-    refute(Rule { shuns: false, holds_while_queued: false, pushes: true }, UNREAD);
+    refute(Rule { shuns: false, holds_while_queued: false, pushes: true, ..PRODUCTION }, UNREAD);
     refute(Rule { shuns: false, ..PRODUCTION }, UNREAD);
     refute(Rule { holds_while_queued: false, ..PRODUCTION }, UNREAD);
     refute(Rule { pushes: true, ..PRODUCTION }, UNREAD);
+    refute(Rule { lasts: false, ..PRODUCTION }, UNREAD);
+    refute(Rule { yields: true, ..PRODUCTION }, UNREAD);
 }

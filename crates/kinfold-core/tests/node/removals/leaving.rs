@@ -1,9 +1,9 @@
-//! A device whose removal is proposed gets no facts (R11).
+//! A device whose removal has been asked for gets no facts (R11).
 
 use itertools::{Itertools, iproduct};
 use kinfold_core::*;
 
-use super::remove;
+use super::{TABLET, remove};
 use crate::cells;
 use crate::world::*;
 
@@ -136,26 +136,73 @@ fn nor_does_any_order_of_meetings() {
 }
 
 #[test]
-fn a_leaving_device_still_saves_and_gets_facts_again_by_removing_its_remover() {
+fn a_leaving_device_still_saves_and_gets_no_facts_by_removing_its_remover() {
     let mut world = World::new(2);
     world.only(&[OWNER, STOLEN]);
     remove(&mut world, STOLEN);
     world.put(OWNER, "password", b"new");
     world.run();
-    let save = world.put(STOLEN, "note", b"still taken");
+    world.put(STOLEN, "note", b"still taken");
     world.run_for(60_000);
     assert_eq!(world.get(OWNER, "note", Scope::Latest).unwrap(), [b"still taken"]);
     assert!(!has_read(&mut world, b"new"));
 
     world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
     world.run_for(60_000);
-    assert!(has_read(&mut world, b"new"));
-    [2, 3, 4].into_iter().for_each(|guardian| world.only(&[STOLEN, guardian]));
-    assert!(world.acked(STOLEN, save));
+    assert!(!has_read(&mut world, b"new"), "he has read it");
+}
+
+/// The thief has the first phone here, and strikes first. His own rotation ends that epoch, and he sleeps.
+fn cut_off_by_a_sleeper(mut world: World) -> World {
+    world.only(&[]);
+    world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4]);
+    remove(&mut world, SECOND);
+    world.put(OWNER, "password", b"new");
+    world.wake(&[OWNER]);
+    world.only(&GUARDIANS);
+    world.run_for(60_000);
+    assert_eq!(world.status(3).epoch, Some(1));
+    world
 }
 
 #[test]
-fn nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving() {
+fn a_device_that_a_sleeper_has_cut_off_is_told_and_gets_all_back_by_removing_that_one() {
+    for world in [World::new(2), cells::founded()] {
+        let mut world = cut_off_by_a_sleeper(world);
+        world.restart(SECOND);
+        world.wake(&[SECOND]);
+        let key = world.peers[SECOND].key;
+        assert!(world.peers[SECOND].events.contains(&Event::Leaving(key)));
+        assert!(world.status(SECOND).members.iter().any(|it| it.phone == key && it.leaving));
+        assert!(!has_read(&mut world, b"new"));
+
+        let removal = world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+        let save = world.put(SECOND, "note", b"hers");
+        world.only(&ROSTER[1..]);
+        world.run_for(60_000);
+        assert!(world.done(SECOND, removal) && world.acked(SECOND, save));
+        assert!(has_read(&mut world, b"new"));
+    }
+}
+
+#[test]
+fn a_device_that_listens_gets_the_facts_once_its_removal_is_cancelled() {
+    for world in [World::new(2), cells::founded()] {
+        let mut world = cut_off_by_a_sleeper(world);
+        world.only(&[SECOND]);
+        world.run_for(600_000);
+        assert!(!has_read(&mut world, b"new"));
+        let (removal, _) = world.call(OWNER, |node| Ok(node.operations())).unwrap().remove(0);
+        world.call(OWNER, |node| node.cancel(removal)).unwrap();
+        world.set_online(OWNER, true);
+        world.run_for(5_000);
+        assert!(has_read(&mut world, b"new"));
+    }
+}
+
+#[test]
+fn nor_does_a_phone_that_it_proposes_as_a_guardian() {
     for (is_first, (name, mut world)) in
         [true, false].into_iter().flat_map(|it| worlds().map(move |world| (it, world)))
     {
@@ -179,7 +226,7 @@ fn nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving
         };
         assert!(!has_save(&mut world), "{name}, {is_first}");
         world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
-        assert!(has_save(&mut world), "{name}, {is_first}");
+        assert!(!has_save(&mut world), "{name}, {is_first}");
     }
 }
 
@@ -219,20 +266,68 @@ fn nor_does_a_mailbox_that_has_missed_the_commit_bring_a_save_from_before_it() {
     assert!(world.acked(OWNER, save));
 }
 
-/// A removal is proposed for one epoch, and the mailbox holds the save by then.
 #[test]
-#[should_panic = "he has read it"]
-fn known_issue_a_stolen_device_gets_no_later_save_though_its_rotation_beats_the_removal() {
+fn a_stolen_device_gets_no_later_save_though_its_own_proposal_beats_the_removal() {
+    for first in [Operation::Rotate, Operation::ReplaceKey] {
+        for (name, mut world) in worlds().filter(|it| it.0 != "no relays") {
+            world.only(&[]);
+            world.propose(STOLEN, first.clone());
+            world.wake(&[STOLEN, 2, 3, 4]);
+            remove(&mut world, STOLEN);
+            world.put(OWNER, "password", b"new");
+            world.wake(&[OWNER, 2, 3, 4, 2, 3]);
+            assert_eq!(world.status(3).epoch, Some(1));
+            world.only(&[&[STOLEN], &GUARDIANS[..]].concat());
+            world.run_for(60_000);
+            assert!(!has_read(&mut world, b"new"), "he has read it: {name}, {first:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_second_stolen_device_whose_removal_waits_behind_the_first() {
+    for frames in 0..30 {
+        let mut world = World::unfounded(2, |_| {});
+        world.journal = world.found(OWNER, &[STOLEN, TABLET], &GUARDIANS, 0);
+        world.only(&[&ROSTER[..], &[TABLET]].concat());
+        world.only(&[OWNER]);
+        remove(&mut world, TABLET);
+        world.run();
+        world.only(&[]);
+        remove(&mut world, STOLEN);
+        world.put(OWNER, "password", b"new");
+        world.set_online(OWNER, true);
+        world.run_frames(frames);
+        world.vanish(OWNER);
+        meet(&mut world, &[], &[NEAR, FAR]);
+        assert!(!has_read(&mut world, b"new"), "he has read it: {frames}");
+    }
+}
+
+#[test]
+fn nor_does_one_whose_remover_is_behind() {
     let mut world = World::new(2);
     world.only(&[]);
-    world.propose(STOLEN, Operation::Rotate);
-    world.wake(&[STOLEN, 2, 3, 4]);
+    world.set_online(NEAR, false);
+    world.put(OWNER, "note", b"shown");
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.only(&[]);
     remove(&mut world, STOLEN);
     world.put(OWNER, "password", b"new");
-    world.wake(&[OWNER, 2, 3, 4, 2, 3]);
-    assert_eq!(world.status(3).epoch, Some(1));
-    meet(&mut world, &[], &[NEAR, FAR]);
+    let old = world.peers[OWNER].disk.snapshot();
+    world.wake(&[OWNER]);
+    assert_eq!(world.settled(OWNER, "note"), [b"shown"]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&old);
+    world.restart(OWNER);
+    // That mailbox has neither the removal nor the receipts that the owner's phone has lost.
+    meet(&mut world, &[OWNER], &[NEAR]);
+    assert_eq!(world.status(OWNER).phase, Phase::CatchingUp);
     assert!(!has_read(&mut world, b"new"), "he has read it");
+    world.only(&[2, 3, 4]);
+    world.run_for(60_000);
+    world.only(&[SECOND, OWNER]);
+    assert_eq!(world.settled(OWNER, "password"), [b"new"]);
 }
 
 #[test]
@@ -245,8 +340,10 @@ fn a_removal_that_cannot_be_proposed_in_this_epoch_holds_no_save_back() {
         world.call(OWNER, |node| node.cancel(rotation)).unwrap();
     }
     let removal = remove(&mut world, STOLEN);
-    let save = world.put(OWNER, "note", b"new");
+    let save = world.put(OWNER, "password", b"new");
     world.wake(&[OWNER, 2, 3, 4, OWNER]);
     assert_eq!(world.operation(OWNER, removal), OperationState::Queued);
     assert!(world.acked(OWNER, save));
+    world.wake(&[STOLEN]);
+    assert!(!has_read(&mut world, b"new"), "he has read it");
 }

@@ -1,19 +1,20 @@
-//! Saying which keys this device's open operations will drop, so that look-ups doubt them until then.
+//! Saying which keys this device's open operations will drop, so that peers heed that whatever wins an epoch.
 
-use crate::Result;
-use crate::journal::{Dropping, Journal, KeyDrop};
-use crate::node::Owner;
+use crate::journal::{Dropping, Journal, KeyDrop, QueuedRemovals};
 use crate::node::env::record::{Intent, OpenOperation};
 use crate::node::env::standing::MaySign;
+use crate::node::{Env, Owner};
 use crate::statement::Letter;
+use crate::{JournalId, PeerKey, Result};
 
 impl Owner<'_> {
-    pub(in crate::node::owner) fn publish_dropping(
+    pub(in crate::node) fn publish_dropping(
         &mut self,
         journal: &mut Journal,
         _: MaySign,
     ) -> Result<()> {
-        let Some(device) = self.env.device(journal) else { return Ok(()) };
+        let is_own = self.env.own_journal() == Some(journal.id);
+        let Some(device) = self.env.device(journal).filter(|_| is_own) else { return Ok(()) };
         let key_drop = |operation: &OpenOperation| {
             let (phone, removes) = match &operation.intent {
                 Intent::RemoveDevice(phone) => (*phone, true),
@@ -32,5 +33,17 @@ impl Owner<'_> {
             self.env.say(journal, device.seat.key, 0, open.body())?;
         }
         Ok(())
+    }
+}
+
+impl Env {
+    /// This device's removals of other phones from journal `id`, if it has any.
+    pub(in crate::node) fn queued_removals(&self, id: JournalId) -> Option<QueuedRemovals> {
+        let open = self.vault.own().open.iter().filter(|_| self.own_journal() == Some(id));
+        let drops = Vec::from_iter(open.filter_map(|it| {
+            Some(KeyDrop { phone: self.removed_by(it)?, removes: true, since: it.first_epoch() })
+        }));
+        let by = || PeerKey(self.vault.phone().public());
+        (!drops.is_empty()).then(|| QueuedRemovals { by: by(), drops })
     }
 }

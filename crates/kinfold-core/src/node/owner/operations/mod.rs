@@ -10,14 +10,14 @@ mod stalled;
 mod stuck_base;
 mod unwanted;
 
-use crate::journal::{Journal, QueuedRemoval};
+use crate::journal::Journal;
 use crate::limits::OPERATIONS_MAX;
 use crate::node::env::record::{Intent, OpenOperation};
-use crate::node::env::standing::{MaySign, Standing};
+use crate::node::env::standing::MaySign;
 use crate::node::{Env, Owner};
 use crate::roster::{Circle, Seat};
 use crate::rows::{RowKey, Table};
-use crate::{Event, JournalId, OperationId, OperationState, PeerKey, Result};
+use crate::{Event, OperationId, OperationState, PeerKey, Result};
 
 pub(in crate::node) const NO_ROOM: &str = "the identity's commits have used their room: a guardian change, even to the \
                        same guardians, allows a few more operations";
@@ -96,13 +96,6 @@ impl Owner<'_> {
 }
 
 impl Env {
-    /// This device's next removal of another from journal `id`, if it is able to propose that.
-    pub(in crate::node) fn queued_removal(&self, id: JournalId) -> Option<QueuedRemoval> {
-        let of = self.vault.own().open.iter().find_map(|it| self.removed_by(it))?;
-        (self.own_journal() == Some(id) && self.standing(id) == Standing::Sound)
-            .then(|| QueuedRemoval { by: PeerKey(self.vault.phone().public()), of })
-    }
-
     /// The other phone that `operation` removes.
     fn removed_by(&self, operation: &OpenOperation) -> Option<PeerKey> {
         match operation.intent {
