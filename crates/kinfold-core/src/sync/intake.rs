@@ -186,7 +186,9 @@ impl Intake<'_> {
         {
             journal.try_commit(rows)?;
         }
-        taken.proves_stale |= forgot && verdict == Verdict::NeedsFacts;
+        // It may be older than the one that is held, and so not have been checked.
+        taken.proves_stale |= forgot
+            && statement.signature.verify(&statement.author.0, &statement.digest(journal.id));
         taken.early.extend(
             (verdict == Verdict::NeedsFacts).then(|| (statement.slot(), statement.version)),
         );

@@ -100,7 +100,7 @@ impl Net {
                 relay,
                 takes_lane: floors.map(|floor| floor.is_none()),
                 is_behind: record.is_behind(),
-                forgot: &|statement: &Statement| record.forgot(statement),
+                forgot: &|said: &Statement| record.forgot(said) || record.forgot_step(said),
             }),
         };
         let mut has_chunks = false;

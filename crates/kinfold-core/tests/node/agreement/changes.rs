@@ -109,6 +109,32 @@ fn a_guardian_put_back_from_a_snapshot_hears_both_mailboxes_before_it_votes() {
 }
 
 #[test]
+fn it_knows_its_forgotten_vote_whatever_it_has_signed_while_that_mailbox_was_away() {
+    for has_voted_again in [false, true] {
+        let mut world = with_a_note();
+        let snapshot = world.peers[2].disk.snapshot();
+        world.set_online(PHONES, false);
+        world.propose(OWNER, Operation::Rotate);
+        world.wake(&[OWNER, 3, 4, 2]);
+        world.only(&[]);
+        world.peers[2].disk.restore_blocks(&snapshot);
+        world.restart(2);
+        world.set_online(PHONES + 1, false);
+        world.set_online(PHONES, true);
+        has_voted_again.then(|| world.propose(SECOND, Operation::Rotate));
+        // Its receipts use up the version that the forgotten vote has.
+        for _ in 0..5 {
+            world.put(SECOND, "other", b"note");
+            world.wake(&[SECOND, 2]);
+        }
+        assert_eq!(world.status(2).phase, Phase::Active);
+        world.set_online(PHONES + 1, true);
+        world.wake(&[2]);
+        assert_eq!(world.status(2).phase, Phase::SeatLost, "{has_voted_again}");
+    }
+}
+
+#[test]
 fn a_mailbox_that_never_answers_holds_up_no_commit() {
     let mut world = with_a_note();
     let rotation = world.propose(OWNER, Operation::Rotate);

@@ -2,7 +2,7 @@
 
 use super::Record;
 use crate::limits::VERSION_SKIPS_MAX;
-use crate::statement::Statement;
+use crate::statement::{Body, Kind, Statement};
 use crate::{Head, Role};
 
 /// More statements than one flush signs.
@@ -12,6 +12,21 @@ impl Record {
     /// Whether `statement` is by one of this phone's seats and yet never reached this vault.
     pub fn forgot(&self, statement: &Statement) -> bool {
         self.seats.contains(&statement.author) && !self.has_used(statement.version)
+    }
+
+    /// Whether `statement` is a vote or closing of this phone's, in an epoch that it has not closed, and says more
+    /// than this vault knows of. A snapshot that has signed other things since has used its version again (R15).
+    pub fn forgot_step(&self, statement: &Statement) -> bool {
+        let (Statement { author, epoch, body, .. }, guardian) = (statement, &self.guardian);
+        let is_open = *epoch >= guardian.next_closing.max(self.chain.saturating_sub(1));
+        let goes_beyond = || match (body, guardian.vote.as_ref().filter(|it| it.epoch == *epoch)) {
+            (
+                Body::Vote { vote, .. },
+                Some(Statement { body: Body::Vote { vote: own, .. }, .. }),
+            ) => vote.promise > own.promise || vote.accept > own.accept,
+            _ => matches!(statement.kind(), Kind::Vote | Kind::Closing),
+        };
+        is_open && self.seats.contains(author) && goes_beyond()
     }
 
     /// Whether `statement` may be one that a crash kept from this vault. A guardian's would still
@@ -74,7 +89,6 @@ mod tests {
     use super::*;
     use crate::SeatKey;
     use crate::crypto::{Rng, SigningSecret};
-    use crate::statement::Body;
 
     #[test]
     fn a_record_follows_another_only_if_its_version_chain_and_vote_have_not_fallen() {
