@@ -1,5 +1,6 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign`, `wards`, `revocations` and `review`.
 
+use kinfold::limits::REVIEWED_KEYS_MAX;
 use kinfold::{
     GuardianHealth, Health, Invitation, Key, Margin, Phase, Revocation, Status, Trouble,
 };
@@ -253,6 +254,8 @@ pub fn review(globals: &Globals) -> Result<Report> {
     };
     Ok(Report::new(json!({ "keys": keys })).lines(keys.iter().map(line)).hint(if keys.is_empty() {
         "There is nothing to review."
+    } else if keys.len() >= REVIEWED_KEYS_MAX {
+        "There may be more. Save the right value of each again, and run this once more."
     } else {
         "Compare each with `kinfold get --history`, and save the right value again."
     }))

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::succession::if_readable;
 use super::{Env, Node};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
@@ -26,48 +27,79 @@ impl Letter for MissesCopies {
 impl Node {
     /// The keys whose value or deletion is by a removed device, and may be from after its removal.
     /// Saving a key again takes it off the list, which has at most [`REVIEWED_KEYS_MAX`].
+    /// A successor lists those of the former identity too, for as long as this phone keeps that.
     pub fn keys_to_review(&mut self) -> Result<Vec<Key>> {
-        self.inspecting(|node, journal| {
-            let mut keys = BTreeSet::new();
-            for (top, _) in journal.branches() {
-                let settled = journal.root.settled.get(top.branch);
-                let Some(vouched) = node.env.vouched_before_removal(journal, top.branch)? else {
-                    continue;
-                };
-                for place in (vouched + 1..=settled).map(|seq| Place { seq, ..top }) {
-                    if keys.len() >= REVIEWED_KEYS_MAX {
-                        break;
-                    }
-                    let Some(key) = node.owner().key_at(journal, place)? else { continue };
-                    let newest = node.owner().newest(journal, &key)?;
-                    let (current, _) =
-                        node.owner().current(journal, &key, newest, Scope::Latest)?;
-                    keys.extend(current.iter().any(|it| it.place == place).then_some(key));
+        let mut keys = BTreeSet::new();
+        self.inspecting(|node, own| node.list_late_writes(own, &mut keys, |_, _| Ok(true)))?;
+        if let Some(former) = self.env.former().map(|it| it.journal) {
+            if_readable(self.with(former, |node, former| {
+                node.inspecting(|node, own| {
+                    node.list_late_writes(former, &mut keys, |node, key| {
+                        node.is_as_copied(own, key)
+                    })
+                })
+            }))?;
+        }
+        Ok(Vec::from_iter(keys))
+    }
+
+    /// Adds each key that such a write decides in `journal`, if that `still_counts`.
+    fn list_late_writes(
+        &mut self,
+        journal: &Journal,
+        keys: &mut BTreeSet<Key>,
+        mut still_counts: impl FnMut(&mut Self, &Key) -> Result<bool>,
+    ) -> Result<()> {
+        for (top, _) in journal.branches() {
+            let settled = journal.root.settled.get(top.branch);
+            let Some(vouched) = self.env.vouched_before_removal(journal, top.branch)? else {
+                continue;
+            };
+            for place in (vouched + 1..=settled).map(|seq| Place { seq, ..top }) {
+                if keys.len() >= REVIEWED_KEYS_MAX {
+                    return Ok(());
+                }
+                let Some(key) = self.owner().key_at(journal, place)? else { continue };
+                let newest = self.owner().newest(journal, &key)?;
+                let (current, _) = self.owner().current(journal, &key, newest, Scope::Latest)?;
+                if current.iter().any(|it| it.place == place) && still_counts(self, &key)? {
+                    keys.insert(key);
                 }
             }
-            Ok(Vec::from_iter(keys))
-        })
+        }
+        Ok(())
+    }
+
+    /// Whether `key` has a copy as a value in the successor `own`, or no write there at all.
+    fn is_as_copied(&mut self, own: &Journal, key: &Key) -> Result<bool> {
+        let newest = self.owner().newest(own, key)?;
+        let (current, _) = self.owner().current(own, key, newest, Scope::Latest)?;
+        let mut origins = current.iter().filter_map(|it| it.origin.as_ref());
+        Ok(current.is_empty() || origins.any(|it| it.original.is_some()))
     }
 }
 
 impl Env {
-    /// If `branch` is a removed device's: how much of it all closings in the removal's commit name.
-    /// A quorum held that before there was any commit.
+    /// If `branch` is a removed device's: how much of it all closings name in the commit that ended its seat, or in
+    /// the removal's. A quorum held that before there was any such commit.
     fn vouched_before_removal(&mut self, journal: &Journal, branch: usize) -> Result<Option<u64>> {
         let (start, seat) =
             (journal.root.branches[branch].start, journal.root.branches[branch].tip.log.seat);
         let left = journal.tenure(&mut self.rows, seat)?.and_then(|tenure| tenure.left);
-        let removal = journal.removal_of(&mut self.rows, seat)?;
-        let Some(epoch) = removal.filter(|_| removal == left) else { return Ok(None) };
-        let Beginning::Commit(commit) = journal.beginning(&mut self.rows, epoch)? else {
-            return Err(missing());
-        };
-        let mut vouched = journal.root.settled.get(branch);
-        for closing in commit.closings.iter().filter_map(Statement::closing) {
-            let named = journal.find_held(&mut self.rows, &closing.heads)?.ancestors;
-            vouched = vouched.min(named.get(branch));
+        let Some(removal) = journal.removal_of(&mut self.rows, seat)? else { return Ok(None) };
+        let mut vouched = start;
+        for epoch in BTreeSet::from_iter(left.into_iter().chain([removal])) {
+            let Beginning::Commit(commit) = journal.beginning(&mut self.rows, epoch)? else {
+                return Err(missing());
+            };
+            let mut by_all = journal.root.settled.get(branch);
+            for closing in commit.closings.iter().filter_map(Statement::closing) {
+                let named = journal.find_held(&mut self.rows, &closing.heads)?.ancestors;
+                by_all = by_all.min(named.get(branch));
+            }
+            vouched = vouched.max(by_all);
         }
-        Ok(Some(vouched.max(start)))
+        Ok(Some(vouched))
     }
 
     /// Whether the device that made the last deal has been removed. No thief can have dealt the genesis.

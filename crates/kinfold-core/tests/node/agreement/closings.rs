@@ -199,6 +199,48 @@ fn a_thiefs_write_that_a_late_closing_settles_is_listed_for_review() {
 }
 
 #[test]
+fn so_is_its_copy_in_a_successor() {
+    let mut world = after_a_second_commit(false);
+    world.only(&[]);
+    world.put(NEW, "other", b"hers");
+    world.call(NEW, |node| node.succeed(false)).unwrap();
+    assert_eq!(world.call(NEW, Node::keys_to_review), Ok(vec![Key::new("", "note")]));
+    world.put(NEW, "note", b"precious");
+    assert_eq!(world.call(NEW, Node::keys_to_review), Ok(Vec::new()));
+}
+
+#[test]
+fn so_is_a_write_with_the_key_that_he_had_replaced_before_his_removal() {
+    let (mut world, remover) = (World::unfounded(2, |_| {}), SPARE[1]);
+    world.journal = world.found(OWNER, &[SECOND, remover], &GUARDIANS, 0);
+    let all = [&ROSTER[..], &[remover]].concat();
+    world.put(OWNER, "honest", b"from before");
+    world.only(&all);
+    world.only(&[]);
+    let old_key = world.peers[OWNER].disk.snapshot();
+    world.set_online(PHONES + 1, false);
+    world.propose(OWNER, Operation::ReplaceKey);
+    // The second device takes two closings along.
+    world.wake(&[OWNER, 2, 3, 4, 2, 3, 4, SECOND]);
+    assert_eq!(world.status(SECOND).epoch, Some(0));
+    let removal = world.propose(remover, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.only(&[remover, 2, 3, 4]);
+    assert!(world.done(remover, removal));
+
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.set_online(PHONES + 1, true);
+    world.peers[OWNER].disk.restore_blocks(&old_key);
+    world.restart(OWNER);
+    world.put(OWNER, "note", b"the thief's");
+    world.wake(&[OWNER, 5, SECOND, 5, SECOND]);
+    world.set_online(PHONES, true);
+    world.only(&all[1..]);
+    assert_eq!(world.settled(remover, "note"), [b"the thief's"]);
+    assert_eq!(world.call(remover, Node::keys_to_review), Ok(vec![Key::new("", "note")]));
+}
+
+#[test]
 fn a_guardian_that_has_not_heard_of_a_waiting_period_keeps_to_it() {
     let mut world = with_a_note();
     propose_holders(&mut world, &GUARDIANS, &[], &[], 2 * DAY_S);
