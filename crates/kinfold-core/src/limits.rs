@@ -177,6 +177,8 @@ pub const LISTED_VERSIONS_MAX: usize = 64;
 pub const ORPHANS_COUNTED_MAX: usize = 256;
 /// The most keys in a list for review. Further ones follow once those have been saved again.
 pub const REVIEWED_KEYS_MAX: usize = 1024;
+/// How long a device that has lost pending saves waits for a peer to bring them, before it saves again (R14).
+pub const OWN_SAVES_WAIT_S: u64 = 120;
 /// The most mailboxes of one journal whose passes a phone keeps.
 pub const MAILBOX_PASSES_MAX: usize = 4;
 /// The most keys that one `Changed` event lists.

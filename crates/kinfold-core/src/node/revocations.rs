@@ -86,7 +86,7 @@ impl Node {
         let round = (journal.epoch.removal, self.env.steady_s() / ROUND_S);
         if revoking.has_begun()
             && self.net.errands.round != Some(round)
-            && self.heard(journal.id).has_drained
+            && self.heard(journal.id).has_all_on_offer()
             && self.owner().has_opened(journal, &journal.root.settled)?
             && self.send_revocations(journal, round)?
         {

@@ -265,7 +265,7 @@ impl Env {
             _ if record.founding.is_some() => Phase::Draft,
             Some((Role::Device, _))
                 if !record.device.ready
-                    || (record.device.unsure && !record.device.awaits_large) =>
+                    || (record.device.unsure && !record.device.saves_meanwhile) =>
             {
                 Phase::CatchingUp
             }

@@ -278,12 +278,12 @@ fn a_save_that_only_a_dead_relay_has_is_awaited_for_half_a_minute_and_undoes_no_
     }
 }
 
-#[test]
-fn a_wiped_device_waits_for_the_busy_relay_with_its_last_save_and_names_it() {
+/// Only the first relay has the owner's film, and it stays busy.
+fn wiped_beside_a_busy_relay() -> (World, Head) {
     let (mut world, relay) = (World::new(2), PHONES);
     world.only(&[OWNER]);
     world.set_online(relay + 1, false);
-    world.put(OWNER, "film", &bytes(1, 3_000_000));
+    let film = world.put(OWNER, "film", &bytes(1, 3_000_000));
     world.run_for(2_000);
     world.only(&[]);
     world.set_online(relay + 1, true);
@@ -291,12 +291,52 @@ fn a_wiped_device_waits_for_the_busy_relay_with_its_last_save_and_names_it() {
     world.restart(relay);
     world.peers[OWNER].disk.wipe();
     world.restart(OWNER);
+    (world, film)
+}
+
+#[test]
+fn a_wiped_device_waits_two_minutes_for_the_busy_relay_with_its_last_save_and_names_it() {
+    let (mut world, film) = wiped_beside_a_busy_relay();
     world.set_online(OWNER, true);
-    world.run_for(3_600_000);
+    world.run_for(110_000);
     assert_eq!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP));
-    let busy = Some(world.peers[relay].key);
+    world.run_for(20_000);
+    try_put(&mut world, OWNER, "note").unwrap();
+    world.run_for(3_600_000);
+    assert_eq!(world.call(OWNER, |node| node.save_state(&film)), Ok(SaveState::Pending));
+    let busy = Some(world.peers[PHONES].key);
     let shortfalls = world.call(OWNER, |node| Ok(node.outcome().shortfalls)).unwrap();
     let is_named =
         |it: &Shortfall| it.cause == Cause::Busy && it.peer.as_ref().map(|it| it.key) == busy;
     assert!(shortfalls.iter().any(is_named), "{shortfalls:?}");
+}
+
+#[test]
+fn short_wakes_end_that_wait_too_and_the_save_comes_back_unless_it_is_replaced() {
+    for is_replaced in [false, true] {
+        let (mut world, _) = wiped_beside_a_busy_relay();
+        for _ in 0..2 {
+            assert_eq!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP));
+            world.set_online(OWNER, true);
+            world.run_for(5_000);
+            world.set_online(OWNER, false);
+            world.pass(3_600);
+            world.restart(OWNER);
+            if try_put(&mut world, OWNER, "note").is_ok() {
+                break;
+            }
+        }
+        let mut put_if = |key: &str| world.call(OWNER, |it| it.put_if(&key.into(), b"new", &[]));
+        put_if("other").unwrap();
+        assert_eq!(put_if("film"), Err(CATCHING_UP));
+        is_replaced.then(|| try_put(&mut world, OWNER, "film").unwrap());
+
+        world.peers[PHONES].config.limits.transfers_max = 4;
+        world.restart(PHONES);
+        world.only(&ROSTER);
+        world.run_for(120_000);
+        let film = if is_replaced { b"new".to_vec() } else { bytes(1, 3_000_000) };
+        assert!(world.settled(SECOND, "film") == [film], "{is_replaced}");
+        assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    }
 }

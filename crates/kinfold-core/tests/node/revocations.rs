@@ -61,6 +61,23 @@ fn after_a_removal_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
 }
 
 #[test]
+fn a_relay_that_stays_busy_with_the_thiefs_film_holds_no_revocation_back() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    world.only(&[STOLEN]);
+    world.set_online(PHONES + 1, false);
+    world.put(STOLEN, "film", &bytes(1, 3_000_000));
+    world.run_for(2_000);
+    world.only(&[]);
+    world.set_online(PHONES + 1, true);
+    world.peers[PHONES].config.limits.transfers_max = 0;
+    world.restart(PHONES);
+    world.propose(BOBS_OTHER, Operation::RemoveDevice(world.peers[STOLEN].key));
+    bobs_side(&mut world);
+    world.run_for(120_000);
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+#[test]
 fn after_a_recovery_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
     let (mut world, bob) = world_with_bob(5, &[]);
     recover(&mut world, bob);

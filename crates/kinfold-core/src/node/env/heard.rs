@@ -108,6 +108,12 @@ impl Heard {
         }
     }
 
+    /// Whether it has drained its peers, but for one that says that it is busy. A bad relay can say so for good.
+    pub fn has_all_on_offer(&self) -> bool {
+        let is_refused = self.lacking.iter().any(|(_, cause)| *cause == Cause::Busy);
+        self.has_drained || (is_refused && !self.level_peers.is_empty())
+    }
+
     /// Whether a fetch is under way that has more facts of `lane` to bring.
     pub fn expects(&self, journal: &Journal, lane: Lane) -> bool {
         self.coming.iter().any(|head| head.log.lane == lane && journal.highest(head.log) < head.seq)

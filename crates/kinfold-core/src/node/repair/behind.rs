@@ -1,8 +1,10 @@
 //! Whether the data folder holds all that the vault remembers of a journal (R14).
 
 use crate::journal::{Ancestry, Journal};
+use crate::limits::OWN_SAVES_WAIT_S;
+use crate::node::env::timers::Timer;
 use crate::node::{Env, Repairer, guardian, owner};
-use crate::rows::Dirty;
+use crate::rows::{Dirty, Table};
 use crate::{Event, Head, Lane, Result, Role};
 
 impl Repairer<'_> {
@@ -13,13 +15,13 @@ impl Repairer<'_> {
         // A device's operations, keys and saves rest on the commits that it holds, and no read may need a write.
         self.remember_roster(journal)?;
         if self.env.own_journal() == Some(journal.id) {
-            self.review_missing(journal, was_behind)?;
+            self.review_missing(journal, (was_behind, was_behind && !has_caught_up))?;
             if has_caught_up {
                 owner(self.env, self.net, self.state).doubt_index(journal)?;
                 journal.recount_room(&mut self.env.rows, &self.env.config.limits)?;
             }
         } else if self.env.is_former(journal.id) {
-            self.review_missing(journal, was_behind)?;
+            self.review_missing(journal, (was_behind, was_behind && !has_caught_up))?;
         }
         if !has_caught_up {
             return Ok(());
@@ -78,14 +80,23 @@ impl Repairer<'_> {
 
     /// Keeps a device unsure while it lacks saves of its own that a peer may have. A draft has no
     /// peers.
-    fn review_missing(&mut self, journal: &Journal, was_behind: bool) -> Result<()> {
+    fn review_missing(
+        &mut self,
+        journal: &Journal,
+        (was_behind, is_behind): (bool, bool),
+    ) -> Result<()> {
         let record = self.env.vault.record(journal.id)?;
         if !was_behind && !record.device.unsure {
             return Ok(());
         }
         let (device, is_draft) = (record.device.clone(), record.founding.is_some());
-        let is_asked = self.net.heard(self.env, journal.id).has_drained;
-        if !was_behind && !is_asked && device.awaits_large {
+        let heard = self.net.heard(self.env, journal.id);
+        let is_asked = heard.has_drained;
+        let wait = journal.key(Table::OwnSavesAwaited);
+        if was_behind && self.env.rows.get::<u64>(&wait)?.is_some() {
+            self.env.rows.delete(&wait)?;
+        }
+        if !was_behind && !is_asked && device.saves_meanwhile {
             return Ok(());
         }
         let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
@@ -95,14 +106,18 @@ impl Repairer<'_> {
             !is_asked || waits(it) || self.net.awaits_lost(self.env, journal.id, it.log)
         });
         let unsure = !is_draft && !missing.is_empty();
-        // Its next saves dismiss those, so they need not hold up a small one.
-        let awaits_large = unsure
-            && is_asked
-            && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
-            && self.env.parked(journal.id)?.is_empty();
-        if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
-            let was_refusing = device.unsure && !device.awaits_large;
-            self.env.vault.device_mut(journal.id)?.review_missing(unsure, awaits_large);
+        let is_overdue = unsure
+            && heard.has_fetched
+            && !is_behind
+            && self.env.has_waited_for_own_saves(journal)?;
+        let awaits_large =
+            is_asked && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head));
+        // Its next saves dismiss those, so they need not hold those up.
+        let saves_meanwhile =
+            unsure && (awaits_large || is_overdue) && self.env.parked(journal.id)?.is_empty();
+        if (unsure, saves_meanwhile) != (device.unsure, device.saves_meanwhile) {
+            let was_refusing = device.unsure && !device.saves_meanwhile;
+            self.env.vault.device_mut(journal.id)?.review_missing(unsure, saves_meanwhile);
             self.env.emit(Event::Settled(journal.id));
             if was_refusing {
                 self.env.emit(Event::Changed(None));
@@ -113,6 +128,22 @@ impl Repairer<'_> {
 }
 
 impl Env {
+    /// Begins or ends the wait for a peer that names this device's missing saves. A bad relay may never send them.
+    fn has_waited_for_own_saves(&mut self, journal: &Journal) -> Result<bool> {
+        let row = journal.key(Table::OwnSavesAwaited);
+        let begun = self.rows.get::<u64>(&row)?;
+        let until_s = begun.unwrap_or(self.end_of_wait(OWN_SAVES_WAIT_S));
+        if begun.is_none() {
+            self.rows.put(&row, &until_s)?;
+        }
+        let left_s = until_s.saturating_sub(self.steady_s());
+        if left_s > 0 {
+            self.vault.keep_clock();
+            self.arm(Timer::Due(journal.id), left_s * 1000);
+        }
+        Ok(left_s == 0)
+    }
+
     /// Makes the vault remember the view that is about to be shown.
     pub(in crate::node) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
         if self.index_unsynced {

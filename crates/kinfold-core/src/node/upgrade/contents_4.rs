@@ -268,7 +268,7 @@ impl From<DeviceRecord> for record::DeviceFields {
             orphaned: old.orphaned,
             has_old_discards: old.has_old_discards,
             unsure: old.unsure,
-            awaits_large: old.awaits_large,
+            saves_meanwhile: old.awaits_large,
             objections: old.objections,
             consenting: record::Consenting::presumed(),
             challenged: old.challenged,

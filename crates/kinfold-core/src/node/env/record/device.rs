@@ -28,8 +28,8 @@ pub(in crate::node) struct DeviceFields {
     pub has_old_discards: bool,
     /// Saves may be missing, and it has not yet asked a peer for them.
     pub unsure: bool,
-    /// It has asked, and those that a peer has are large values that wait for an unmetered link.
-    pub awaits_large: bool,
+    /// It has asked, and goes on without them: they wait for an unmetered link, or a peer is long in bringing them.
+    pub saves_meanwhile: bool,
     pub objections: Vec<Hash>,
     pub consenting: Consenting,
     /// When it last challenged its guardians.
@@ -189,8 +189,8 @@ impl DeviceRecord {
     }
 
     /// It has looked for saves of its own that are missing.
-    pub fn review_missing(&mut self, unsure: bool, awaits_large: bool) {
-        (self.0.unsure, self.0.awaits_large) = (unsure, awaits_large);
+    pub fn review_missing(&mut self, unsure: bool, saves_meanwhile: bool) {
+        (self.0.unsure, self.0.saves_meanwhile) = (unsure, saves_meanwhile);
     }
 }
 

@@ -40,7 +40,7 @@ impl Owner<'_> {
         let tips = device.saves().filter(|tip| tip.log.lane == Lane::Bulk);
         let facts: u64 = tips.map(|tip| tip.seq.saturating_sub(journal.highest(tip.log))).sum();
         let awaited_bytes = facts * (CHUNK_BYTES as u64 + CHUNK_OVERHEAD_BYTES);
-        if device.awaits_large
+        if device.saves_meanwhile
             && self.fill(journal).with(awaited_bytes + needed_bytes).is_past_quota()
         {
             return Err(Error::Busy(Busy::CatchingUp));
