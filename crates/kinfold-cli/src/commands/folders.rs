@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use indicatif::{HumanBytes, ProgressBar};
 use kinfold::limits::KEY_BYTES_MAX;
-use kinfold::{Entry, Key, SaveState, Scope};
+use kinfold::{Entry, Key, SaveState, Scope, Version};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde_bytes::ByteBuf;
@@ -99,8 +99,7 @@ impl Import {
                 if !unchanged.contains(&file.name) && is_unchanged(file, value).at(&file.path)? {
                     unchanged.insert(&file.name);
                     run.bar.inc(file.bytes);
-                    run.tally.add(version.save, file.bytes);
-                    run.tally.unchanged += 1;
+                    run.tally.add_unchanged(version);
                 }
                 Ok(())
             })?;
@@ -274,6 +273,13 @@ impl Tally {
         self.saves.add(save);
         self.files += 1;
         self.bytes += bytes;
+    }
+
+    fn add_unchanged(&mut self, version: &Version) {
+        self.saves.add_found(version);
+        self.files += 1;
+        self.unchanged += 1;
+        self.bytes += version.bytes;
     }
 }
 

@@ -195,18 +195,28 @@ pub fn entries(
     Ok(entries)
 }
 
-/// Some saves. A log is acknowledged in order, so the last of each log stands for the rest.
+/// The saves whose state a command reports.
 #[derive(Default)]
-pub struct Saves(BTreeMap<LogId, Head>);
+pub struct Saves {
+    /// Of its own, the last of each log. That descends from the rest, and so stands for them.
+    made: BTreeMap<LogId, Head>,
+    /// Earlier ones that may be pending. None stands for another, since their log may have forked.
+    found: Vec<Head>,
+}
 
 impl Saves {
+    /// Adds one that this command has made.
     pub fn add(&mut self, save: Head) {
-        let last = self.0.entry(save.log).or_insert(save);
+        let last = self.made.entry(save.log).or_insert(save);
         *last = save.max(*last);
     }
 
+    pub fn add_found(&mut self, version: &Version) {
+        self.found.extend((version.state != SaveState::Acknowledged).then_some(version.save));
+    }
+
     /// The state of the least safe save, after staying online for acknowledgements if `wait`.
-    pub fn state(&self, phone: &mut Client, wait: bool, output: Output) -> Result<SaveState> {
+    pub fn state(mut self, phone: &mut Client, wait: bool, output: Output) -> Result<SaveState> {
         let is_decided =
             |phone: &mut Client, _: &Status| Ok(self.least(phone)? != SaveState::Pending);
         let waited = if wait { wait_for(phone, output, is_decided) } else { Ok(()) };
@@ -229,12 +239,14 @@ impl Saves {
         }
     }
 
-    fn least(&self, phone: &mut Client) -> Result<SaveState> {
-        for &save in self.0.values() {
-            let state = phone.save_state(save)?;
-            if state != SaveState::Acknowledged {
-                return Ok(state);
-            }
+    /// It forgets those that are acknowledged.
+    fn least(&mut self, phone: &mut Client) -> Result<SaveState> {
+        self.found.extend(std::mem::take(&mut self.made).into_values());
+        while let Some(&save) = self.found.last() {
+            match phone.save_state(save)? {
+                SaveState::Acknowledged => self.found.pop(),
+                state => return Ok(state),
+            };
         }
         Ok(SaveState::Acknowledged)
     }

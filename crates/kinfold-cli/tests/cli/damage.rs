@@ -123,6 +123,26 @@ fn a_save_that_is_parked_and_no_orphan_yet_fails_an_export_and_can_be_deleted() 
     world.ok(OWNER, &["delete", "photo"]);
 }
 
+#[test]
+fn an_import_finds_a_pending_file_on_the_shorter_branch_of_a_log() {
+    let (mut world, folder) = (World::founded(1), tempfile::tempdir().unwrap());
+    world.ok(OWNER, &["put", "first", "x", "--wait"]);
+    world.kill(OWNER).unwrap();
+    world.ok(OWNER, &["status"]);
+    let snapshot = Snapshot::take(&world.home(OWNER), world.dir.path());
+    (0..5).for_each(|it| fs::write(folder.path().join(format!("old{it}")), "old").unwrap());
+    world.ok(OWNER, &["import", str(folder.path()), "--wait"]);
+
+    world.kill_each(&GUARDIANS);
+    snapshot.put_back();
+    fs::write(folder.path().join("will"), "new").unwrap();
+    world.ok(OWNER, &["put", "will", "new"]);
+    world.start(OWNER).unwrap();
+    world.until(OWNER, &["get", "old4"], |_| true).unwrap();
+    let report = world.ok(OWNER, &["import", str(folder.path())]);
+    assert_eq!((&report["unchanged"], &report["state"]), (&json!(6), &json!("pending")));
+}
+
 /// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.
 fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
     let mut world = World::founded(1);

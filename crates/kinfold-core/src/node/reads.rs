@@ -97,7 +97,7 @@ impl Node {
         })
     }
 
-    /// How safe a save is. Within one log, saves are acknowledged in order.
+    /// How safe a save is. Within one branch of a log, saves are acknowledged in order.
     pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
         self.check_not_former(save)?;
         self.with(self.env.own()?, |node, journal| {
