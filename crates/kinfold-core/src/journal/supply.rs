@@ -43,9 +43,21 @@ pub(crate) struct Supply {
 pub(crate) struct Read {
     pub object: ObjectName,
     pub range: Range<usize>,
+    /// The length of the row that it was made for. Its result may end after that, though the object goes on.
+    pub first_bytes: usize,
     pub result: OnceLock<Result<Vec<u8>, Miss>>,
     /// Counts its range for as long as it lasts.
     pub all_bytes: Arc<AtomicUsize>,
+}
+
+impl Read {
+    /// Up to here, it has the bytes or shows that they cannot be had.
+    fn end(&self) -> usize {
+        match self.result.get() {
+            Some(Ok(bytes)) => self.range.start + bytes.len().max(self.first_bytes),
+            _ => self.range.end,
+        }
+    }
 }
 
 impl Drop for Read {
@@ -81,7 +93,7 @@ impl Supply {
             return None;
         }
         let has_it = |it: &Arc<Read>| {
-            it.object == object && it.range.start <= range.start && range.end <= it.range.end
+            it.object == object && it.range.start <= range.start && range.end <= it.end()
         };
         let Some(read) = self.reads.iter().position(has_it).and_then(|it| self.reads.remove(it))
         else {

@@ -59,7 +59,7 @@ pub use self::forwarding::{
 use self::inbox::Inbox;
 use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};
-pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
+pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Reader, Warrant};
 pub use self::passes::PassTerms;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use self::push::letters;

@@ -1,14 +1,19 @@
 //! Between the S3 client and the network. That client expects Amazon's own answers, and believes any with the status 200.
 
+use std::error::Error;
 use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, RANGE};
 use http::{HeaderValue, Method, StatusCode};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Body;
+use kinfold_core::limits::OBJECT_BYTES_MAX;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
 };
 
 use super::pages::{self, Signer};
@@ -35,7 +40,11 @@ impl HttpService for Interpreter {
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
         let range = request.headers().get(RANGE).and_then(range_in);
         let marker = self.1.ask_by_marker(&mut request).await?;
-        let answer = self.0.call(request).await?;
+        let mut answer = self.0.call(request).await?;
+        // Only the relay's own notes are read whole, and those have no bound.
+        if !is_get || is_listing || range.is_some() || answer.status() != StatusCode::OK {
+            answer = answer.map(bounded);
+        }
         if is_get && range.is_some() && answer.status() == StatusCode::NOT_FOUND {
             let (head, body) = answer.into_parts();
             let body = body.bytes().await?;
@@ -74,6 +83,16 @@ impl HttpService for Interpreter {
         head.headers.insert(CONTENT_LENGTH, range.len().into());
         Ok(HttpResponse::from_parts(head, whole.slice(range).into()))
     }
+}
+
+/// Fails once an answer has more than any object or page of a listing.
+pub(super) fn bounded<B>(body: B) -> HttpResponseBody
+where
+    B: Body<Data = Bytes, Error = HttpError> + Send + Sync + 'static,
+{
+    let cause =
+        |error: Box<dyn Error + Send + Sync>| error.downcast().map_or_else(|_| foreign(), |it| *it);
+    HttpResponseBody::new(Limited::new(body, OBJECT_BYTES_MAX).map_err(cause))
 }
 
 /// Whether a 404 for a part of an object shows a loss. A gateway has pages of its own with that status.

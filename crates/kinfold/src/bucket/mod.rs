@@ -19,6 +19,7 @@ mod marker;
 mod options;
 mod pages;
 mod progress;
+mod reads;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -38,11 +39,12 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kinfold_core::layout::Site;
 use kinfold_core::limits::OBJECT_BYTES_MAX;
-use kinfold_core::{Bucket, Cell, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
+use kinfold_core::{Bucket, Cell, Delivery, JournalId, Miss, ObjectName, PeerKey, Reader, Warrant};
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
@@ -62,8 +64,6 @@ const TRANSFER_WAIT: Duration = Duration::from_secs(15);
 const PUT_WAIT_MAX: Duration = Duration::from_secs(16 * 60);
 /// A new object is looked for this often, a second apart, since some servers show one late.
 const READ_BACKS_MAX: u32 = 3;
-/// Objects that are remembered as slow to begin, at about 200 bytes each. At it, one is forgotten.
-const SLOW_OBJECTS_MAX: usize = 1024;
 /// How long a first use waits for the server's name. A dead name server costs the resolver 5 s.
 const NAME_WAIT: Duration = Duration::from_secs(30);
 /// So many deletes count as one transfer. Each is a request, and 20 run at once.
@@ -116,6 +116,7 @@ struct Shared {
     put_wait: Mutex<Duration>,
     /// The paths whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
     slow: Mutex<BTreeSet<Path>>,
+    crawling: Semaphore,
     counts: Counts,
 }
 
@@ -162,6 +163,7 @@ impl OpenBucket {
             keeps_versions: Default::default(),
             put_wait: Mutex::new(TRANSFER_WAIT),
             slow: Mutex::default(),
+            crawling: Semaphore::new(reads::CRAWLING_READS_MAX),
             counts: Counts::default(),
         });
         let user = Arc::new(User::Separate(Vec::new()));
@@ -222,7 +224,7 @@ impl Client {
             self.put_patiently(&path, bytes).await?;
             self.find_marker().await?;
             for _ in 0..READ_BACKS_MAX {
-                match self.read_part(&path, length.saturating_sub(1)..length + 1).await? {
+                match self.read_part(&path, length.saturating_sub(1)..length + 1, None).await? {
                     Some(read) if read == end.as_slice() => return Ok(()),
                     _ => tokio::time::sleep(Duration::from_secs(1)).await,
                 }
@@ -263,7 +265,12 @@ impl Client {
 
     async fn all_under(&self, folder: &Path) -> Result<Vec<ObjectMeta>, Trouble> {
         let (mut listing, mut all) = (self.objects().await?.list(Some(folder)), Vec::new());
+        let mut first = None;
         while let Some(next) = self.within(TRANSFER_WAIT, listing.try_next()).await? {
+            if first.as_ref() == Some(&next.location) {
+                return Err(Trouble::Down("its listing begins again, and so never ends".into()));
+            }
+            first.get_or_insert_with(|| next.location.clone());
             all.extend(Some(next).filter(is_relays));
         }
         Ok(all)
@@ -287,96 +294,6 @@ impl Client {
             _ => {}
         }
         put.map(drop)
-    }
-
-    /// An object is lost only if the bucket says so twice, and has its marker in between.
-    async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
-        let counts = &self.shared.counts;
-        counts.reads.fetch_add(1, Relaxed);
-        let mut read = self.read_part(&path, range.clone()).await?;
-        if read.is_none() {
-            self.find_marker().await?;
-            read = self.read_part(&path, range).await?;
-        }
-        let Some(bytes) = read else {
-            counts.missing.fetch_add(1, Relaxed);
-            return Err(Miss::Lost);
-        };
-        counts.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        Ok(bytes)
-    }
-
-    /// `None` if there is no such object, or it ends before `range`. Once an answer has begun, it only has to go on.
-    async fn read_part(&self, path: &Path, range: Range<u64>) -> Result<Option<Vec<u8>>, Trouble> {
-        let mut bytes = Vec::new();
-        loop {
-            let rest = range.start + bytes.len() as u64..range.end;
-            let Some(answer) = self.begin_read(path, rest).await? else { return Ok(None) };
-            if self.shared.options.folder.is_some() {
-                return Ok(Some(self.within(TRANSFER_WAIT, answer.bytes()).await?.into()));
-            }
-            let (had, promised) = (bytes.len(), (answer.range.end - answer.range.start) as usize);
-            bytes.reserve_exact(promised);
-            let mut pieces = answer.into_stream();
-            loop {
-                match self.within(TRANSFER_WAIT, pieces.try_next()).await {
-                    Ok(Some(piece)) => bytes.extend_from_slice(&piece),
-                    Err(Trouble::Silent) => return Err(Trouble::Silent),
-                    _ if bytes.len() >= had + promised => return Ok(Some(bytes)),
-                    _ if bytes.len() == had => return Err(Trouble::Short),
-                    // It has broken off after some bytes, so the rest is asked for.
-                    _ => break,
-                }
-            }
-        }
-    }
-
-    async fn begin_read(
-        &self,
-        path: &Path,
-        range: Range<u64>,
-    ) -> Result<Option<GetResult>, Trouble> {
-        let store = self.objects().await?;
-        let begin = async {
-            match store.get_opts(path, GetOptions::new().with_range(Some(range.clone()))).await {
-                Ok(answer) => Ok(Some(answer)),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(error) => match trouble::status_of(&error) {
-                    Some(416) => Ok(None),
-                    Some(_) => Err(error),
-                    // A folder has no statuses.
-                    None if store.head(path).await.is_ok_and(|it| it.size <= range.start) => {
-                        Ok(None)
-                    }
-                    None => Err(error),
-                },
-            }
-        };
-        self.await_answer(path, begin).await
-    }
-
-    /// Waits for the start of an answer about `path`, and longer if one has been late before. If it is then
-    /// late again, that says nothing about the rest of the bucket.
-    async fn await_answer<T>(
-        &self,
-        path: &Path,
-        request: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T, Trouble> {
-        if self.shared.slow.lock().contains(path) {
-            let answer =
-                async { tokio::time::timeout(TRANSFER_WAIT, request).await.ok().transpose() };
-            let answer = self.before(std::future::pending(), answer).await?;
-            return answer.ok_or_else(|| self.note_failure(Trouble::Silent));
-        }
-        let begun = self.within(ANSWER_WAIT, request).await;
-        if matches!(begun, Err(Trouble::Silent)) {
-            let slow = &mut *self.shared.slow.lock();
-            if slow.len() >= SLOW_OBJECTS_MAX {
-                slow.pop_first();
-            }
-            slow.insert(path.clone());
-        }
-        begun
     }
 
     fn wait<T>(
@@ -483,9 +400,18 @@ impl Bucket for Client {
     }
 
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery) {
-        let (client, path) = (self.clone(), self.object_path(id, name));
-        let range = range.start as u64..range.end as u64;
-        self.shared.runtime.spawn(async move { deliver(client.fetch(path, range).await) });
+        self.spawn_read((id, name), range, None, deliver);
+    }
+
+    fn read_for(
+        &self,
+        reader: Reader,
+        id: JournalId,
+        name: ObjectName,
+        range: Range<usize>,
+        deliver: Delivery,
+    ) {
+        self.spawn_read((id, name), range, Some(reader), deliver);
     }
 
     fn note_unreadable(&self, id: JournalId, name: ObjectName) {

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{TryStreamExt, stream};
+use http_body_util::BodyExt;
 use hyper::body::Body;
 use object_store::PutPayload;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use super::dialects::bounded;
 
 /// The HTTP client takes up to 16 pieces ahead of its socket.
 const PIECE_BYTES: usize = 8 << 10;
@@ -53,15 +56,11 @@ impl Progress {
                 frame.into_data().unwrap_or_default()
             }))
         });
-        let exchange = async {
-            let answer = client.execute(request.try_into()?).await?;
-            let (status, headers) = (answer.status(), answer.headers().clone());
-            let mut answer = HttpResponse::new(answer.bytes().await?.into());
-            (*answer.status_mut(), *answer.headers_mut()) = (status, headers);
-            Ok(answer)
-        };
         // The S3 client tries again after an error of this kind.
-        exchange.await.map_err(|it: reqwest::Error| HttpError::new(HttpErrorKind::Request, it))
+        let failed = |it: reqwest::Error| HttpError::new(HttpErrorKind::Request, it);
+        let answer = client.execute(request.try_into().map_err(failed)?).await.map_err(failed)?;
+        let (head, body) = http::Response::from(answer).into_parts();
+        Ok(HttpResponse::from_parts(head, bounded(body.map_err(failed)).bytes().await?.into()))
     }
 }
 

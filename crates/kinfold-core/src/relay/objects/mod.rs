@@ -42,6 +42,14 @@ use crate::{JournalId, Result, Time};
 /// Takes a [`Bucket`]'s answer, on any thread.
 pub type Delivery<T = Vec<u8>> = Box<dyn FnOnce(Result<T, Miss>) + Send>;
 
+/// A transfer that waits for a read.
+pub struct Reader {
+    /// It can go on once it has so many bytes.
+    pub first_bytes: usize,
+    /// Whether it is still there.
+    pub is_waiting: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
 /// Where a relay keeps objects. Every call ends within seconds.
 pub trait Bucket: Send + Sync {
     /// Whether it has answered lately. This does not wait.
@@ -61,6 +69,16 @@ pub trait Bucket: Send + Sync {
 
     /// Reads as much of `range` as the object has. This does not wait.
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery);
+
+    /// The same, but it may stop once it has the reader's first bytes, or the reader has gone.
+    fn read_for(
+        &self,
+        reader: Reader,
+        id: JournalId,
+        name: ObjectName,
+        range: Range<usize>,
+        deliver: Delivery,
+    );
 
     /// Tells the operator of an object that cannot be read, though the bucket is up.
     fn note_unreadable(&self, _id: JournalId, _name: ObjectName) {}

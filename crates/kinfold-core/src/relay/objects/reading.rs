@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Miss, refill};
+use super::{Miss, Reader, refill};
 use crate::Result;
 use crate::journal::{Journal, Read, Supply};
 use crate::limits::{OBJECT_BYTES_MAX, RUN_BYTES_FULL};
@@ -78,8 +78,11 @@ impl Mailboxes {
             supply.drop_reads();
         }
         let has_room = all_bytes.fetch_add(range.len(), Relaxed) < self.limits.window_bytes;
-        let read =
-            Arc::new(Read { object, range: range.clone(), result: Default::default(), all_bytes });
+        let (first_bytes, result) = (wanted.len(), Default::default());
+        let read = Arc::new(Read { object, range: range.clone(), first_bytes, result, all_bytes });
+        // The delivery holds it too.
+        let held = Arc::downgrade(&read);
+        let reader = Reader { first_bytes, is_waiting: Box::new(move || held.strong_count() > 1) };
         supply.add(read.clone());
         let inbox = inbox.clone();
         let deliver = move |result| {
@@ -95,7 +98,7 @@ impl Mailboxes {
                     }
                     deliver(result);
                 };
-                bucket.read(id, object, range, Box::new(deliver))
+                bucket.read_for(reader, id, object, range, Box::new(deliver))
             }
             None => deliver(Err(Miss::OutOfReach)),
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::ids::decode;
 use crate::journal::Segment;
-use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName, Warrant};
+use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName, Reader, Warrant};
 
 /// Clones are handles on the same bucket. Each is of one store, which deletes only the objects that it has written.
 #[derive(Clone, Default)]
@@ -27,6 +27,8 @@ pub struct BucketState {
     pub is_down: bool,
     /// While this is set, reads wait here.
     pub hung: Option<Vec<Delivery>>,
+    /// Reads for transfers stop early.
+    pub is_slow: bool,
     /// The reads of these objects fail.
     pub unreadable: Vec<ObjectName>,
     /// The reads of these break off, and whether those of any new object would too.
@@ -136,6 +138,19 @@ impl Bucket for MemoryBucket {
         let object = state.objects.get(&(id, name));
         let part = object.and_then(|it| it.get(range.start..range.end.min(it.len())));
         deliver(part.map(Vec::from).ok_or(Miss::Lost));
+    }
+
+    fn read_for(
+        &self,
+        reader: Reader,
+        id: JournalId,
+        name: ObjectName,
+        range: Range<usize>,
+        deliver: Delivery,
+    ) {
+        let is_slow = self.state().is_slow;
+        let end = if is_slow { range.start + 2 * reader.first_bytes + 1 } else { range.end };
+        self.read(id, name, range.start..end.min(range.end), deliver);
     }
 
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss> {

@@ -24,6 +24,8 @@ struct Server {
     pace: Duration,
     /// If set, it heeds ranges, and breaks off each answer about an object after so many bytes, or at this offset.
     breaks: Option<(usize, usize)>,
+    /// How long it takes for each byte of an object.
+    trickle: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -34,6 +36,8 @@ enum Paging {
     ByMarker,
     /// It gives the first two again and again.
     Stuck,
+    /// The same, each time with a token.
+    Circling,
 }
 
 impl Server {
@@ -95,8 +99,19 @@ impl Server {
         } else if head[0].contains("markers") && head[0].contains("prefix=") {
             std::thread::sleep(self.marker_delay);
         }
-        // The client may have given up.
-        stream.write_all(answer.as_bytes()).ok();
+        let slow_bytes = if self.trickle.is_zero() || !head[0].contains("/objects/") {
+            0
+        } else {
+            sent.min(part.len())
+        };
+        let (quick, slow) = answer.as_bytes().split_at(answer.len() - slow_bytes);
+        for piece in [quick].into_iter().chain(slow.chunks(1)) {
+            // The client may have given up.
+            if stream.write_all(piece).is_err() {
+                return;
+            }
+            std::thread::sleep(if slow.is_empty() { Duration::ZERO } else { self.trickle });
+        }
     }
 
     fn answer(&mut self, request: &str, body: String) -> (u16, String) {
@@ -138,7 +153,11 @@ impl Server {
             )
         });
         let (rows, has_more) = (String::from_iter(rows), all.next().is_some());
-        format!("<ListBucketResult><IsTruncated>{has_more}</IsTruncated>{rows}</ListBucketResult>")
+        let token = "<NextContinuationToken>1</NextContinuationToken>";
+        let token = if has_more && self.paging == Paging::Circling { token } else { "" };
+        format!(
+            "<ListBucketResult><IsTruncated>{has_more}</IsTruncated>{rows}{token}</ListBucketResult>"
+        )
     }
 
     fn probes(&self) -> usize {
@@ -406,4 +425,71 @@ fn a_put_fails_only_when_it_makes_no_progress() {
 #[should_panic(expected = "a put that was moving has failed")]
 fn known_issue_a_put_that_buffers_take_whole_is_seen_to_move() {
     put_on_a_slow_path(1);
+}
+
+#[test]
+fn a_listing_that_goes_round_in_a_circle_fails() {
+    let (server, bucket) = Server::start();
+    (0..3).for_each(|_| _ = put(&bucket.client, ORIGINAL).unwrap());
+    server.lock().paging = Paging::Circling;
+    assert_eq!(bucket.client.list(ID), Err(Miss::OutOfReach));
+}
+
+#[test]
+fn an_answer_that_is_longer_than_any_object_is_not_taken() {
+    let (server, bucket) = Server::start();
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    for (more, outcome) in [(0, Ok(b"a".into())), (1, Err(Miss::OutOfReach))] {
+        let whole = "a".repeat(OBJECT_BYTES_MAX + more);
+        server.lock().objects.insert(bucket.client.object_path(ID, name).into(), whole);
+        assert_eq!(read(&bucket.client, name, 0..1), outcome);
+    }
+}
+
+const SLOW_BYTES: usize = 600;
+
+/// Begins a read of an object that would take a minute. Its reader waits for as long as `held` lasts.
+fn read_on_a_slow_path(
+    (server, bucket): &(Arc<Mutex<Server>>, OpenBucket),
+    first_bytes: usize,
+    held: &Arc<()>,
+) -> mpsc::Receiver<Result<Vec<u8>, Miss>> {
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    let server = &mut *server.lock();
+    server.objects.insert(bucket.client.object_path(ID, name).into(), "a".repeat(SLOW_BYTES));
+    (server.breaks, server.trickle) = (Some((SLOW_BYTES, SLOW_BYTES)), Duration::from_millis(100));
+    let ((deliver, delivered), held) = (mpsc::channel(), Arc::downgrade(held));
+    let reader = Reader { first_bytes, is_waiting: Box::new(move || held.strong_count() > 0) };
+    let deliver = Box::new(move |it| deliver.send(it).unwrap());
+    bucket.client.read_for(reader, ID, name, 0..SLOW_BYTES, deliver);
+    delivered
+}
+
+#[test]
+fn a_slow_read_hands_over_its_first_bytes() {
+    let (both, held) = (Server::start(), Arc::new(()));
+    let bytes = read_on_a_slow_path(&both, 40, &held).recv().unwrap().unwrap();
+    assert!((40..SLOW_BYTES).contains(&bytes.len()), "{} bytes", bytes.len());
+}
+
+#[test]
+fn a_read_ends_once_its_reader_has_gone() {
+    let both = Server::start();
+    let delivered = read_on_a_slow_path(&both, SLOW_BYTES, &Arc::new(()));
+    assert!(delivered.recv().unwrap().unwrap().len() < SLOW_BYTES);
+}
+
+#[test]
+fn a_read_that_crawls_leaves_the_path_until_it_has_a_place() {
+    let (both @ (server, bucket), held) = (&Server::start(), Arc::new(()));
+    let places = bucket.client.shared.crawling.try_acquire_many(reads::CRAWLING_READS_MAX as u32);
+    let delivered = read_on_a_slow_path(both, SLOW_BYTES, &held);
+    // The server is locked for as long as it answers.
+    while !server.is_locked() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    server.lock().trickle = Duration::ZERO;
+    assert!(delivered.recv_timeout(Duration::from_secs(1)).is_err(), "it has kept the path");
+    drop(places);
+    assert_eq!(delivered.recv().unwrap(), Ok(vec![b'a'; SLOW_BYTES]));
 }
