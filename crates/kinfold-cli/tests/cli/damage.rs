@@ -125,7 +125,8 @@ fn a_save_that_is_parked_and_no_orphan_yet_fails_an_export_and_can_be_deleted() 
 
 #[test]
 fn an_import_finds_a_pending_file_on_the_shorter_branch_of_a_log() {
-    let (mut world, folder) = (World::founded(1), tempfile::tempdir().unwrap());
+    let (mut world, folder) = (World::empty(), tempfile::tempdir().unwrap());
+    world.found(1, &["laptop"]).unwrap();
     world.ok(OWNER, &["put", "first", "x", "--wait"]);
     world.kill(OWNER).unwrap();
     world.ok(OWNER, &["status"]);
@@ -138,8 +139,10 @@ fn an_import_finds_a_pending_file_on_the_shorter_branch_of_a_log() {
     fs::write(folder.path().join("will"), "new").unwrap();
     world.ok(OWNER, &["put", "will", "new"]);
     world.start(OWNER).unwrap();
-    world.until(OWNER, &["get", "old4"], |_| true).unwrap();
-    let report = world.ok(OWNER, &["import", str(folder.path())]);
+    for key in ["old4", "will"] {
+        world.until("laptop", &["get", key], |_| true).unwrap();
+    }
+    let report = world.ok("laptop", &["import", str(folder.path())]);
     assert_eq!((&report["unchanged"], &report["state"]), (&json!(6), &json!("pending")));
 }
 

@@ -258,6 +258,7 @@ impl Node {
         self.env.check_not_spent()?;
         self.env.timers.cancel(Timer::Commit);
         self.save_summaries()?;
+        self.env.upkeep.has_failed_to_tidy &= !self.env.rows.has_dropped;
         self.env.totals.is_untidy |= std::mem::take(&mut self.env.rows.has_dropped);
         if self.env.totals != self.totals_stored && !self.env.vault.moving().is_frozen() {
             self.env.rows.put(&RowKey::new(0, Table::Totals), &self.env.totals)?;

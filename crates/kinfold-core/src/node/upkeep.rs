@@ -36,6 +36,8 @@ pub(super) struct Upkeep {
     is_scrubbing: bool,
     /// The pages that the store has set aside have been tried since the last wake or scrub began.
     has_retried: bool,
+    /// An earlier opening has found the disk too full to tidy, and nothing has been dropped since.
+    pub has_failed_to_tidy: bool,
     /// The journals whose duties have left a step for the next flush.
     pub unfinished: BTreeSet<JournalId>,
     /// The journals that have not held all that is offered since the disk was found full.
@@ -68,6 +70,7 @@ impl Node {
     /// could not write down. A guardian then tells each owner whose saves it lacks.
     pub fn note_full_disk(&mut self) {
         self.env.upkeep.may_not_fit.extend(self.env.journals());
+        self.env.upkeep.has_failed_to_tidy = self.env.totals.is_untidy;
     }
 
     /// Says what the disk has free. Call it after opening and before each frame. The phone then turns large
@@ -101,7 +104,7 @@ impl Node {
         }
         if !self.env.upkeep.unfinished.is_empty() {
             self.env.due.append(&mut self.env.upkeep.unfinished);
-        } else if self.env.totals.is_untidy {
+        } else if self.env.must_tidy() {
             self.tidy()?;
         } else {
             self.env.upkeep.has_retried &= self.env.upkeep.is_scrubbing;
@@ -163,8 +166,13 @@ impl Env {
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
         let is_kept = self.upkeep.until_ms.is_some() && !self.vault.moving().is_frozen();
-        let goes_on = self.totals.is_untidy || !self.upkeep.unfinished.is_empty();
+        let goes_on = self.must_tidy() || !self.upkeep.unfinished.is_empty();
         !self.totals.repairs.is_empty() || (is_kept && (goes_on || scrubs))
+    }
+
+    /// Tidying may free room, so a full disk stops it only once it has failed.
+    fn must_tidy(&self) -> bool {
+        self.totals.is_untidy && !(self.upkeep.has_failed_to_tidy && self.is_disk_full())
     }
 
     /// Whether a read should do without writes that only spare later work.

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
-use super::{Clock, Driver, Input, is_repairable, open, threads};
+use super::{Clock, Driver, Input, is_outlasted, open, threads};
 use crate::files::cannot;
 use crate::net::{Directory, Meter, Proxy, Settings};
 use crate::phone::Home;
@@ -63,7 +63,7 @@ impl Handle {
             *key.lock() = live.credentials.key;
             let opened = answer(opened, Ok(()));
             let driver = Driver {
-                answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
+                answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_outlasted(it))))],
                 key,
                 home,
                 settings,
@@ -137,7 +137,7 @@ impl Handle {
         result.await.unwrap_or(Err(Error::Closed))
     }
 
-    /// The same for a call that only reads. If the disk is too full for what shared its flush, it runs once
+    /// The same for a call that only reads, also amid a move. If the disk is too full for what shared its flush, it runs once
     /// more, alone, on what is stored.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -146,7 +146,7 @@ impl Handle {
     ) -> Result<T> {
         let (read, (reply, mut result)) = (Arc::new(read), oneshot::channel());
         let first = read.clone();
-        match self.call(Some(place), move |driver| first(driver.node()?)).await {
+        match self.call(Some(place), move |driver| first(driver.node_amid_move()?)).await {
             Err(Error::Disk(DiskError::Full)) => {}
             result => return result,
         }
@@ -185,7 +185,7 @@ impl Handle {
         change: impl FnOnce(&mut Driver) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         match self.call(None, change).await {
-            Err(Error::Disk(error)) if is_repairable(&error) => Ok(()),
+            Err(Error::Disk(error)) if is_outlasted(&error) => Ok(()),
             result => result,
         }
     }
@@ -199,7 +199,7 @@ impl Handle {
         let unanswered = match self.call(None, move |driver| register(driver, reply)).await {
             Ok(()) => Error::Closed,
             // A reply that was filed outlasts the repair.
-            Err(Error::Disk(error)) if is_repairable(&error) => error.into(),
+            Err(Error::Disk(error)) if is_outlasted(&error) => error.into(),
             Err(error) => return Err(error),
         };
         result.await.unwrap_or(Err(unanswered))

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub use self::clock::Clock;
-pub use self::handle::Handle;
+pub use self::handle::{Handle, Place};
 use self::inbox::Inbox;
 use self::live::Live;
 pub use self::waiters::SyncReport;
@@ -107,21 +107,27 @@ impl Driver {
         }
     }
 
-    /// Runs `read` in a batch of its own, as on a full disk. A node that such a disk has failed is opened at once.
+    /// Runs `read` in a batch of its own, as on a full disk. If that disk fails the node even so, for what it
+    /// writes while it is online, `read` runs on one that is opened at once and is not online yet.
     fn read_alone<T>(&mut self, read: impl Fn(&mut Node) -> Result<T>) -> Result<T> {
         self.flush();
-        if let Err(Down::Failed { error: DiskError::Full, retry }) = &mut self.node {
-            *retry = Instant::now();
-            self.reopen_if_due();
+        match self.read_on_full_disk(&read) {
+            Err(Error::Disk(DiskError::Full)) => {
+                self.open_afresh("the disk is full");
+                self.read_on_full_disk(&read)
+            }
+            result => result,
         }
-        let free_bytes = self.home.free_bytes();
-        let node = self.node()?;
+    }
+
+    fn read_on_full_disk<T>(&mut self, read: &impl Fn(&mut Node) -> Result<T>) -> Result<T> {
+        let node = self.node_amid_move()?;
         node.set_free_bytes(Some(0));
-        let result = read(node);
-        node.set_free_bytes(free_bytes);
-        let value = result.inspect_err(|error| self.check(error))?;
-        self.flush();
-        self.node().map(|_| value)
+        let result = read(node).inspect_err(|error| self.check(error));
+        self.commit();
+        let free_bytes = self.home.free_bytes();
+        self.node_amid_move()?.set_free_bytes(free_bytes);
+        result
     }
 
     /// Makes a save for each of `items`, or else none. No save can be taken back, so if a later one is refused
@@ -291,9 +297,14 @@ impl Driver {
         }
     }
 
-    /// Makes the batch durable, then lets out its answers, events and frames, in that order.
+    /// Goes online or offline as the app wants, and commits.
     fn flush(&mut self) {
         self.update_online();
+        self.commit();
+    }
+
+    /// Makes the batch durable, then lets out its answers, events and frames, in that order.
+    fn commit(&mut self) {
         while let Ok(live) = &mut self.node {
             // Showing an acknowledgement binds the vault, so ask now and share the receipt's flush.
             let settled = self.waiters.settle(&mut live.node, &mut self.answers);
@@ -450,6 +461,11 @@ fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Re
         }
         Err(error) => Err(error),
     }
+}
+
+/// Whether the phone stays open after `error`, with its settings and its reads.
+fn is_outlasted(error: &DiskError) -> bool {
+    is_repairable(error) || *error == DiskError::Full
 }
 
 /// Whether the node's next opening mends `error`.

@@ -141,7 +141,7 @@ impl Phone {
         loop {
             let wanted = version.clone();
             let read = move |node: &mut Node| read_block(node, &wanted, index);
-            let chunks = self.handle.read(place, read).await?;
+            let chunks = self.read_at(place, read).await?;
             for chunk in &chunks {
                 writer.write_all(chunk).await.map_err(cannot("write the value"))?;
                 bytes += chunk.len() as u64;

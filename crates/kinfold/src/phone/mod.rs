@@ -28,7 +28,7 @@ pub(crate) use self::home::{Home, LIST_FILE};
 pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;
-use crate::driver::Handle;
+use crate::driver::{Handle, Place};
 use crate::folder::At;
 use crate::net::{Bounds, Directory, Meter, Settings};
 use crate::relay_list::check_relays;
@@ -202,7 +202,15 @@ impl Phone {
         &self,
         read: impl Fn(&mut Node) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        self.handle.read(self.handle.place(0)?, read).await
+        self.read_at(self.handle.place(0)?, read).await
+    }
+
+    async fn read_at<T: Send + 'static>(
+        &self,
+        place: Place,
+        read: impl Fn(&mut Node) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.handle.read(place, move |node| node.check_not_frozen().and_then(|()| read(node))).await
     }
 
     /// Finishes the calls that wait, and returns once the home folder is free.

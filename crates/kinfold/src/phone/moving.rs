@@ -13,12 +13,12 @@ use crate::driver::Driver;
 impl Phone {
     /// What this phone is. Ask it before offering to create an identity.
     pub async fn situation(&self) -> Result<Situation> {
-        self.call_amid_move(Node::situation).await
+        self.handle.read(self.handle.place(0)?, Node::situation).await
     }
 
     /// This phone's name and contact. A move changes its key on both phones.
     pub async fn card(&self) -> Result<Card> {
-        self.call_amid_move(|node| node.card()).await
+        self.handle.read(self.handle.place(0)?, |node| node.card()).await
     }
 
     /// On the new phone: the request to hand to the old one. It stays the same until it is used,
