@@ -10,6 +10,6 @@ This was the fourth write that had failed reads on a full disk, and each had bee
 **Fix.** No read depends on what an online node writes. If its second try fails too, it runs on a node that has just been opened and is not online yet (`Driver::read_alone`).
 A full disk no longer fails `open` or a setting after the node has opened. A node does not tidy a full disk again until something more has been dropped, so its wakes go on.
 
-**Tests.** `a_phone_that_cannot_tidy_its_full_disk_opens_online_and_reads`, and `a_read_does_not_fail_with_a_write_that_finds_the_disk_full` for the two calls.
+**Tests.** The two cases, `a_disk_that_was_too_full_to_tidy_waits_for_room_or_a_further_drop`, and `a_read_does_not_fail_with_a_write_that_finds_the_disk_full` for the two calls.
 
 **Cost.** On a full disk, what was dropped stays in the files for longer.

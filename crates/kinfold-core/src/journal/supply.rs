@@ -113,3 +113,22 @@ impl Supply {
         sent.map_err(|miss| self.missed.push((object, miss))).ok()
     }
 }
+
+#[test]
+fn a_read_that_has_stopped_early_shows_no_loss() {
+    let (object, hash) = ([1; 8], |bytes| crate::Hash(blake3::hash(&vec![0; bytes]).into()));
+    let row = |at, bytes: u32| [Away { hash: hash(bytes as usize), object, at, bytes }];
+    let (mut supply, all_bytes) = (Supply::default(), Arc::new(AtomicUsize::new(200)));
+    let read = |range, first_bytes| {
+        let (result, all_bytes) = (OnceLock::from(Ok(vec![0; 25])), all_bytes.clone());
+        Arc::new(Read { object, range, first_bytes, result, all_bytes })
+    };
+    supply.add(read(0..100, 10));
+    assert!(supply.take(&row(0, 10), |_| ()).is_some());
+    assert!(supply.take(&row(10, 30), |_| ()).is_none());
+    assert_eq!((supply.wanted.take(), &supply.missed[..]), (Some((object, 10..40)), &[][..]));
+
+    supply.add(read(10..110, 30));
+    assert!(supply.take(&row(10, 30), |_| ()).is_none());
+    assert_eq!(supply.missed, [(object, Miss::Lost)]);
+}

@@ -475,38 +475,3 @@ async fn a_read_does_not_fail_with_a_write_that_finds_the_disk_full() {
         assert_eq!(read.expect("the read fails").len(), 1);
     }
 }
-
-/// A vault whose disk is full for as long as the flag is set.
-struct Full(Box<dyn Vault>, Arc<AtomicBool>);
-
-impl Vault for Full {
-    fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.0.load()
-    }
-
-    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        if self.1.load(SeqCst) { Err(DiskError::Full) } else { self.0.store(blob) }
-    }
-}
-
-#[tokio::test]
-async fn a_phone_that_cannot_tidy_its_full_disk_opens_online_and_reads() {
-    let (cluster, disk) = (Cluster::start(1).await, MemoryDisk::default());
-    let is_full = Arc::new(AtomicBool::new(false));
-    let open = |online| {
-        let vault: Box<dyn Vault> = Box::new(Full(disk.vault(), is_full.clone()));
-        Phone::open(PhoneOptions { vault: Some(vault), online, ..cluster.phone_options("ann") })
-    };
-    let (ann, note) = (open(false).await.unwrap(), Key::from("note"));
-    ann.create_identity().await.unwrap();
-    // Its spool is dropped, which leaves the store untidy.
-    ann.put_from(&Key::from("photo"), &vec![1; 9 << 20][..]).await.unwrap();
-    ann.put(&note, b"milk").await.unwrap();
-    ann.close().await.unwrap();
-
-    is_full.store(true, SeqCst);
-    let ann = open(true).await.expect("it does not open");
-    for _ in 0..5 {
-        assert_eq!(ann.get(&note, Scope::Latest).await.expect("the read fails").len(), 1);
-    }
-}

@@ -19,3 +19,30 @@ fn tidying_leaves_no_run_in_the_vaults_log() {
     node.tidy().unwrap();
     assert!(!is_logged());
 }
+
+#[test]
+fn a_disk_that_was_too_full_to_tidy_waits_for_room_or_a_further_drop() {
+    for gets_room in [false, true] {
+        let (disk, now) = (MemoryDisk::default(), Time::at(1_800_000_000));
+        let node =
+            Node::open_phone(disk.store(), disk.vault(), Config::default(), [1; 32], now, false);
+        let mut node = node.unwrap();
+        node.create_identity().and_then(|_| node.flush()).unwrap();
+        node.env.totals.is_untidy = true;
+        node.set_free_bytes(Some(0));
+        node.note_full_disk();
+        node.set_online(true);
+        node.flush().unwrap();
+        assert!(node.env.totals.is_untidy && !node.env.has_upkeep(), "it has tried again");
+
+        match gets_room {
+            true => node.set_free_bytes(Some(1 << 30)),
+            false => {
+                node.env.rows.has_dropped = true;
+                node.commit().unwrap();
+            }
+        }
+        node.flush().unwrap();
+        assert!(!node.env.totals.is_untidy);
+    }
+}

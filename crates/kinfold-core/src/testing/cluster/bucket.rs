@@ -27,8 +27,6 @@ pub struct BucketState {
     pub is_down: bool,
     /// While this is set, reads wait here.
     pub hung: Option<Vec<Delivery>>,
-    /// Reads for transfers stop early.
-    pub is_slow: bool,
     /// The reads of these objects fail.
     pub unreadable: Vec<ObjectName>,
     /// The reads of these break off, and whether those of any new object would too.
@@ -142,15 +140,13 @@ impl Bucket for MemoryBucket {
 
     fn read_for(
         &self,
-        reader: Reader,
+        _: Reader,
         id: JournalId,
         name: ObjectName,
         range: Range<usize>,
         deliver: Delivery,
     ) {
-        let is_slow = self.state().is_slow;
-        let end = if is_slow { range.start + 2 * reader.first_bytes + 1 } else { range.end };
-        self.read(id, name, range.start..end.min(range.end), deliver);
+        self.read(id, name, range, deliver);
     }
 
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss> {

@@ -788,16 +788,3 @@ fn an_object_that_ends_early_is_refilled_within_seconds_unless_all_would() {
         assert_eq!(refilled_bytes(&mut world) < PHOTO_BYTES, do_all);
     }
 }
-
-#[test]
-fn a_read_that_has_stopped_early_shows_no_loss() {
-    let (mut world, bucket) = with_bucket(Keep::Always);
-    // The object begins with a row that is shorter than the next.
-    world.put(OWNER, "photo", &bytes(2, 70_000));
-    world.put(OWNER, "film", &bytes(1, 2_000_000));
-    assert_eq!(sync(&mut world, OWNER), []);
-    rest(&mut world);
-    bucket.state().is_slow = true;
-    assert_eq!(sync(&mut world, SECOND), []);
-    assert!(world.get(SECOND, "film", Scope::Latest).unwrap() == [bytes(1, 2_000_000)]);
-}
