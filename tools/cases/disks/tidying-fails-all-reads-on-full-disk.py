@@ -15,7 +15,10 @@ need(state("ann", "note") == "acknowledged", "the note")
 # Offline, Ann renames a photo. Then the disk fills, and her notes take what the store had left.
 open(f"{D}/photo", "wb").write(os.urandom(300_000))
 k("ann", "put", "photo", "--file", f"{D}/photo")
-k("ann", *(["put", "holiday", "--file", f"{D}/photo"] if CONTROL else ["rename", "photo", "holiday"]))
+k(
+    "ann",
+    *(["put", "holiday", "--file", f"{D}/photo"] if CONTROL else ["rename", "photo", "holiday"]),
+)
 fill("ann")
 need(any(run("ann", "put", f"n{i}", "x" * 3000).returncode for i in range(2000)), "a full disk")
 need(state("ann", "note") == "acknowledged", "a read while offline")
