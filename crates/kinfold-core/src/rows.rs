@@ -129,8 +129,8 @@ pub(crate) enum Table {
     KeysChecked = 52,
     /// On a device: the mark that its index has all that it has ever shown.
     IndexShown = 53,
-    /// On a device: the releases that had yet to settle when it got a batch without some of its bodies.
-    PartedBatches = 54,
+    /// On a device: the releases that had yet to settle when a write tore its view.
+    Torn = 54,
     /// On a device: how often `changes` has had an app read, and in which sittings.
     Listings = 55,
     /// On a guardian: until when its yeses to recoveries hold releases back.

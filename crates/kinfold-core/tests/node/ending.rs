@@ -401,15 +401,94 @@ fn a_sleeper_has_a_name_for_a_photo_whose_rename_comes_without_bodies_after_the_
     set_metered(&mut world, LAPTOP, true);
     with_guardians(&mut world, &[LAPTOP]);
     set_metered(&mut world, LAPTOP, false);
-    world.only(&[LAPTOP, GUARDIANS[0]]);
+    assert_photo_keeps_a_name(&mut world);
+}
+
+/// The laptop reads after each frame, until it has the new name. The old one has a note.
+fn assert_photo_keeps_a_name(world: &mut World) {
+    [LAPTOP, GUARDIANS[0]].into_iter().for_each(|it| world.set_online(it, true));
     let count = |world: &mut World, key: &str| {
         world.call(LAPTOP, |node| node.get(&key.into(), Scope::Settled)).map(|it| it.len())
     };
-    while count(&mut world, "new") != Ok(1) {
+    while count(world, "new") != Ok(1) {
         world.run_frames(1);
-        let counts = ["old", "new"].map(|key| count(&mut world, key));
+        let counts = ["old", "new"].map(|key| count(world, key));
         assert_ne!(counts, [Ok(1), Ok(0)], "the photo has no name");
     }
+}
+
+/// The sleeping laptop answers that it is catching up, until it has an unmetered link.
+fn assert_sleeper_waits(world: &mut World) {
+    set_metered(world, LAPTOP, true);
+    with_guardians(world, &[LAPTOP]);
+    assert_eq!(world.get(LAPTOP, "new", Scope::Settled), Err(Error::Busy(Busy::CatchingUp)));
+    set_metered(world, LAPTOP, false);
+    with_guardians(world, &[LAPTOP]);
+    assert_eq!(world.settled(LAPTOP, "new").len(), 1);
+    assert_eq!(settled(world, LAPTOP), ["note"]);
+}
+
+#[test]
+fn a_sleeper_waits_if_an_earlier_release_has_used_the_old_name_again() {
+    for is_edited in [false, true] {
+        let mut world = with_a_shared(b"draft");
+        set_guardians_metered(&mut world, false);
+        rename(&mut world, OWNER, ("new", b"draft"), false);
+        with_guardians(&mut world, &[OWNER]);
+        world.call(OWNER, |node| liar::earlier::put(node, &"old".into(), b"note")).unwrap();
+        is_edited.then(|| world.put(OWNER, "old", b"note"));
+        world.put(OWNER, "new", &large("scan"));
+        compact_alone(&mut world, OWNER);
+        assert_sleeper_waits(&mut world);
+    }
+}
+
+#[test]
+fn a_sleeper_waits_for_a_large_rename_if_the_value_was_dropped_before_a_note_could_spare_it() {
+    let mut world = with_a_shared(b"draft");
+    set_guardians_metered(&mut world, false);
+    rename(&mut world, OWNER, ("new", b"draft"), true);
+    compact_alone(&mut world, OWNER);
+    let phone = world.enlist(OWNER, Role::Device, &[NEW])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    with_guardians(&mut world, &[OWNER, NEW]);
+    world.put(NEW, "old", b"note");
+    with_guardians(&mut world, &[NEW]);
+    assert_sleeper_waits(&mut world);
+}
+
+#[test]
+fn a_rename_that_comes_without_bodies_ends_no_spared_photo_before_its_replacement_has_come() {
+    let mut world = with_a_shared(&large("photo"));
+    set_guardians_metered(&mut world, false);
+    rename(&mut world, OWNER, ("new", &large("photo")), false);
+    world.put(OWNER, "old", b"note");
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    world.put(TABLET, "new", &bytes(1, 2_000_000));
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    compact_alone(&mut world, OWNER);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(settled(&mut world, LAPTOP), ["note", "photo"]);
+    set_metered(&mut world, LAPTOP, false);
+    assert_photo_keeps_a_name(&mut world);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(settled(&mut world, LAPTOP), ["note"]);
+}
+
+#[test]
+fn a_metered_sleeper_shows_the_edits_of_a_note_that_was_never_renamed() {
+    let mut world = with_a_shared(b"first");
+    set_guardians_metered(&mut world, false);
+    for (phone, note) in [(OWNER, "second"), (TABLET, "third"), (OWNER, "last")] {
+        world.put(phone, "old", note.as_bytes());
+        with_guardians(&mut world, &[OWNER, TABLET]);
+    }
+    world.put(OWNER, "film", &large("film"));
+    compact_alone(&mut world, OWNER);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(settled(&mut world, LAPTOP), ["last"]);
 }
 
 #[test]

@@ -147,7 +147,7 @@ impl Stretch {
         turn.filter(|it| *self == Self::of_turn(self.log, *it))
     }
 
-    /// The one by which a write says that the last one to vacate its key in `log` was at `seq`.
+    /// The one by which a write says that the last one that may have vacated its key in `log` is at `seq`.
     pub fn of_move(log: LogId, seq: u64) -> Self {
         Self { first: FIRST_MOVE.saturating_add(seq), ..Self::of_batch(log) }
     }

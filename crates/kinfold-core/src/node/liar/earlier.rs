@@ -53,3 +53,14 @@ pub fn propose_addition(node: &mut Node, phone: crate::PeerKey, nonce: u64) -> R
         node.env.say(journal, proposer, journal.epoch.number, body).map(drop)
     })
 }
+
+/// Saves a note as that release did: it descends from all that is settled, and its list says nothing of moves.
+pub fn put(node: &mut Node, key: &crate::Key, value: &[u8]) -> Result<crate::Head> {
+    use crate::node::owner::values::body::{Mutation, Value};
+    node.with(node.env.own()?, |node, journal| {
+        let imprint = node.env.imprint(node.env.now.wall_s);
+        let plain = Mutation::encode(key, Value::Whole(value), imprint, Some(&Vec::new()));
+        let parents = journal.heads(&mut node.env.rows, &journal.root.settled)?;
+        node.owner().write_fact(journal, crate::Lane::Main, false, &plain, parents, 0)
+    })
+}

@@ -5,15 +5,16 @@
 
 use super::body::{Envelope, Mutation, Value};
 use super::index::RESERVED;
+use super::torn::is_parted;
 use super::unreadable::{self, Unreadable};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
-use crate::fact::{FactBody, Run};
+use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
 use crate::node::Owner;
 use crate::rows::Table;
-use crate::{Event, FactId, Key, Lane, Result, Scope};
+use crate::{Event, FactId, Key, Lane, Result};
 
 /// The writes of facts that were opened and are not in the index yet. If it is lost, those facts
 /// are opened again.
@@ -26,8 +27,8 @@ pub(in crate::node) struct Indexing {
     changed: Vec<Key>,
     unreadable: Unreadable,
     has_hashes: bool,
-    /// Whether a batch has come without the body of one of its writes.
-    has_parted_batch: bool,
+    /// Whether one of those writes may [tear](super::torn) the view.
+    is_torn: bool,
 }
 
 impl Owner<'_> {
@@ -58,21 +59,6 @@ impl Owner<'_> {
             }
         }
         self.awaits_handovers(journal, &journal.root.settled)
-    }
-
-    /// Whether the index has a part of a batch, and may lack what has replaced the rest. A device that has slept
-    /// through a compaction gets the replaced writes without their bodies, and perhaps long before the later ones (R17).
-    pub(super) fn has_parted_batch(&mut self, journal: &Journal) -> Result<bool> {
-        if journal.releases_left() == 0 {
-            return Ok(false);
-        }
-        let then: Vec<u64> =
-            self.env.rows.get(&journal.key(Table::PartedBatches))?.unwrap_or_default();
-        if then.is_empty() {
-            return Ok(false);
-        }
-        let now = journal.unsettled_releases(&mut self.env.rows).collect::<Result<Vec<_>>>()?;
-        Ok(now.iter().any(|it| then.contains(it)))
     }
 
     /// Adds the new facts to the index.
@@ -130,7 +116,7 @@ impl Owner<'_> {
             changed: Vec::new(),
             unreadable: Unreadable::new(),
             has_hashes: false,
-            has_parted_batch: false,
+            is_torn: false,
         })
     }
 
@@ -186,8 +172,9 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
-                    indexing.has_parted_batch |= is_parted(&write, first, run)
-                        || self.has_missed_move(journal, (context, name), &write)?;
+                    indexing.is_torn = indexing.is_torn
+                        || is_parted(&write, first, run)
+                        || self.may_end_moved_value(journal, (context, name), &write)?;
                     indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -210,43 +197,13 @@ impl Owner<'_> {
         Ok(true)
     }
 
-    /// Whether `write` tells of a move that has come without its body, and may have taken a value which shows here.
-    fn has_missed_move(
-        &mut self,
-        journal: &Journal,
-        (context, name): (&str, &str),
-        write: &Write,
-    ) -> Result<bool> {
-        for (log, seq) in write.earlier_moves().filter(|_| journal.releases_left() > 0) {
-            let mut is_dropped = false;
-            for (tip, _) in journal.branches().filter(|(_, it)| it.tip.log == log) {
-                if let Some(place) = journal.below(tip, seq) {
-                    let body = journal.body(&mut self.env.rows, place)?;
-                    is_dropped |= matches!(body, FactBody::Dropped(_));
-                }
-            }
-            if is_dropped {
-                let key = Key::new(context, name);
-                let newest = self.newest(journal, &key)?;
-                let is_later = |it: &Write| it.earlier_moves().any(|it| it.0 == log && it.1 >= seq);
-                let (current, _) = self.current(journal, &key, newest, Scope::Latest)?;
-                if current.iter().any(|it| it.bytes.is_some() && !is_later(it)) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
         indexing.writes.merge(&mut self.env.rows)?;
         if std::mem::take(&mut indexing.has_hashes) {
             self.begin_lists(journal)?;
         }
-        if std::mem::take(&mut indexing.has_parted_batch) {
-            let releases =
-                journal.unsettled_releases(&mut self.env.rows).collect::<Result<Vec<_>>>()?;
-            self.env.rows.put(&journal.key(Table::PartedBatches), &releases)?;
+        if std::mem::take(&mut indexing.is_torn) {
+            self.note_torn(journal)?;
         }
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
@@ -286,12 +243,4 @@ impl Write {
             origin,
         }
     }
-}
-
-/// Whether a compaction has dropped a write of the same batch next to `write`, whose `run` begins at `first`.
-fn is_parted(write: &Write, first: Place, run: &Run) -> bool {
-    let at = (write.place.seq - first.seq) as usize;
-    let is_dropped = |at: usize| matches!(run.bodies.get(at), Some(FactBody::Dropped(_)));
-    let [before, after] = write.neighbours_in_batch();
-    (before && at.checked_sub(1).is_some_and(is_dropped)) || (after && is_dropped(at + 1))
 }

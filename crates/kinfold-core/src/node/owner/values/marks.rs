@@ -4,16 +4,13 @@
 //! puts has a **mark**, and a count of the writes that are left. The first release with batches wrote no count. Such a
 //! batch goes on for as long as the marked writes of its run look like those of one call.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use super::body::{Dismissed, Mutation};
 use super::index::RESERVED;
 use super::writes::Write;
 use crate::journal::{Journal, Place};
-use crate::limits::{DISMISSED_STRETCHES_MAX, SPARED_FEW};
 use crate::node::Owner;
 use crate::node::env::stretches::Stretch;
-use crate::{Head, Key, LogId, Result};
+use crate::{Head, Key, Result};
 
 /// A write of a batch.
 pub(in crate::node::owner) struct Member {
@@ -170,31 +167,14 @@ impl Write {
         vacates(self.bytes, self.dismissed.as_ref())
     }
 
-    /// Where the last writes before it are that have vacated its key.
-    pub(super) fn earlier_moves(&self) -> impl Iterator<Item = (LogId, u64)> {
-        self.dismissed.iter().flatten().filter_map(Stretch::earlier_move)
-    }
-
-    /// Whether it says that the fact before it is of its batch, and that the one after it is. Without a count, only
-    /// a delete is known to follow another write.
+    /// Whether the fact before it may be of its batch, and whether the one after it may.
     pub(super) fn neighbours_in_batch(&self) -> [bool; 2] {
         let is_first = self.dismissed.iter().flatten().any(|it| *it == Stretch::opening(it.log));
         match left_of(self.dismissed.as_ref()) {
             Some(left) => [!is_first, left > 1],
-            None => [self.bytes.is_none() && self.is_of_batch(), false],
+            None => [self.is_of_batch(); 2],
         }
     }
-}
-
-/// Has a write's `list` say where its key was last vacated in each of a few logs, given that key's `newest` writes.
-/// A compaction may drop a whole batch, and only this then tells a sleeper that its value has moved (R17).
-pub(super) fn note_last_moves(journal: &Journal, newest: &[Write], list: &mut Dismissed) {
-    let own = newest.iter().filter(|it| it.vacates()).map(|it| it.head(journal));
-    let all = newest.iter().flat_map(Write::earlier_moves).chain(own.map(|it| (it.log, it.seq)));
-    let last = BTreeMap::from_iter(BTreeSet::from_iter(all));
-    // These are the first to go from a long list.
-    let room = (DISMISSED_STRETCHES_MAX / 4).saturating_sub(list.len()).min(SPARED_FEW);
-    list.extend(last.into_iter().rev().take(room).map(|(log, seq)| Stretch::of_move(log, seq)));
 }
 
 /// Whether a write with that length and `list` **vacates** its key: the value that it replaces may have moved. A

@@ -76,7 +76,7 @@ impl Owner<'_> {
             });
         }
         // A removed phone gets nothing more, and must be able to give what it has.
-        if phase != Phase::Removed && self.has_parted_batch(journal)? {
+        if phase != Phase::Removed && self.is_torn(journal)? {
             self.reader(journal).has_refused = true;
             return Err(Error::Busy(Busy::CatchingUp));
         }
