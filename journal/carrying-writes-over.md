@@ -69,10 +69,12 @@ A review suspected that this loses what keeps deleted copies from returning. It 
 - Keeping ends only the values of an unchosen key that its orphan [knew of](bugs/keeping-ends-concurrent-edit-in-successor.md).
 - Small values that no run holds [go ahead as chunks](bugs/rotated-notes-can-never-be-kept.md).
 - A word [goes on sparing](bugs/kept-note-ends-film-in-successor.md) a value whose rename never came.
+- A chain of renames [is split](bugs/successor-parts-chain-of-renames.md) if no run holds it, and a batch follows its value in doubt.
+- Notes follow [a stand-in](bugs/reseated-notes-wait-for-a-photo.md) for their index.
 
 ## Left
 
-- A successor still parts a group that has a value in doubt, more than 256 keys or 128 MiB, or no side stream in which it replaces nothing. A moved value then keeps its old name until the pass's list, so it always has one.
+- A successor still parts a group that has inherited doubts, more than 256 keys or 128 MiB after it is split, or no side stream in which it replaces nothing. A moved value then keeps its old name until the pass's list, so it always has one.
 - A new seat leaves a group of over 512 keys as orphans, and keeping it is refused. That takes renames which each use the name that the last has freed. The values can be read and saved by hand.
 - A group that goes behind another is tied to it only by descent. If those are carried over once more, that tie is not seen. A pass then leaves such a key's ends to its list.
 - Orphans that 1f96463d has set aside have no ties, and are kept key by key.

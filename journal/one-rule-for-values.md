@@ -90,4 +90,4 @@ The order can still be wrong if the put already has eight spares, or its list is
 ## Left open
 
 An edit by a device of 0.9.0 descends from one put of a batch, and so settles the puts before it. Its facts are signed, and a guardian cannot read the marks.
-Hiding those puts until the rest has settled would lose acknowledged values if their device is then removed.
+Hiding those puts until the rest has settled would lose acknowledged values if their device is then removed. Such a batch [is now completed](bugs/earlier-devices-edit-settles-part-of-a-batch.md).

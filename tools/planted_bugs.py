@@ -344,9 +344,9 @@ BUGS: dict[str, list[Edit]] = {
     "batch-in-two-lanes": [
         Edit(
             "node/owner/values/write/batch.rs",
-            "let plain = self.encode_write(journal, key, value,",
+            "let plain = owner.encode_write(journal, key, value,",
             "let lane = if value.bytes() > Some(99) { lane } else { Lane::Main };"
-            "let plain = self.encode_write(journal, key, value,",
+            "let plain = owner.encode_write(journal, key, value,",
         )
     ],
     # R1: a batch is one run, but its deletes count before they are acknowledged.

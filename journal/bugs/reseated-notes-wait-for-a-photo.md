@@ -6,8 +6,9 @@
 
 **Cause.** Each batch needs the index's last word, which is in the photo's batch, so all take the bulk lane.
 
-**Fix.** None yet. The index's last small write could be repeated with the notes, as a stand-in.
-But that dismisses the index's last word, so a full journal or a refusal before the photo's batch would lose it. Either both must be checked and written in one step, or a stand-in needs a mark.
-A delay until an unmetered link was judged the lesser harm.
+**Fix.** The index's last small write is repeated with the notes, as a stand-in. It spares the index's last word, which so stays an orphan until the photo's batch is repeated too.
+Writing both in one checked step was rejected: a failure between them would lose that word. A key that a batch has vacated gets no stand-in, so its notes still wait.
 
-**Test.** The open case of this name.
+**Cost.** One more small write for each such key. A device of 0.9.0 reads no spares, and does not list that word as an orphan meanwhile.
+
+**Tests.** `notes_that_a_new_seat_repeats_wait_for_no_later_film_of_their_index`, `their_index_keeps_its_last_word_as_an_orphan_if_the_film_cannot_be_repeated`, and the case of this name.

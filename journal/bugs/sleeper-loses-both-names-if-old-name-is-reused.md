@@ -14,5 +14,4 @@ Keeping the batch's delete in a compaction was rejected. An app that renames eac
 
 **Cost.** About 8 bytes in each later write of such a key, for each of up to eight logs. That sleeper answers `busy` until it has the large values, which takes an unmetered link.
 
-**Left.** A note by a device of 1f96463d or earlier does not say it, which `sleeper-misses-rename-of-earlier-release` shows.
-The note is looked at only as it arrives, so a large batch that comes without its bodies after that was suspected too. `a_sleeper_has_a_name_for_a_photo_whose_rename_comes_without_bodies_after_the_note` does not show it, but [a wake that is cut short does](sleeper-loses-renamed-photo-beside-a-note.md).
+**Later.** A write without such notes still hid a move. [Silence now proves nothing](../a-sleepers-view.md).

@@ -190,6 +190,8 @@ pub(crate) enum Table {
     Unwanted = 96,
     /// On a device: that the journal may have writes which list hashes.
     ListsBegun = 97,
+    /// On a device, by its seat: how far it has repeated the saves of its earlier seats.
+    SavedAgain = 98,
     /// On a successor's device: what it found when it last looked for each former value there.
     Audited = 105,
     /// On a guardian, and never read: what 0.9.0 had promised the mailboxes. Those kept it under 110.

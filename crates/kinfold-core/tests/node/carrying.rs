@@ -196,12 +196,76 @@ fn a_new_seat_repeats_more_tied_keys_than_a_batch_holds_behind_their_index() {
     }
     apply(&mut world, SECOND, &[put("album", b"has the film"), put("wedding", &film())]);
     set_guardians_metered(&mut world, true);
-    for count in [0, 1] {
+    for (album, films) in [("text", 0), ("has the film", 1)] {
         meet(&mut world);
-        let keys = ["album".into(), "wedding".into(), caption(0, 1), caption(1, 1)];
-        assert_eq!(keys.map(|it| world.settled(OWNER, &it).len()), [count; 4]);
+        assert_eq!(world.settled(OWNER, "album"), [album.as_bytes()]);
+        let keys = ["wedding".into(), caption(0, 1), caption(1, 1)];
+        assert_eq!(keys.map(|it| world.settled(OWNER, &it).len()), [films, 1, 1]);
         set_guardians_metered(&mut world, false);
     }
+    assert_eq!(orphans(&mut world), [""; 0]);
+}
+
+/// The second device saves three notes and then a film, each in a batch with an index.
+fn with_notes_and_a_film() -> World {
+    let mut world = seated_while_away();
+    for n in ["0", "1", "2"] {
+        apply(&mut world, SECOND, &[put(n, b"text"), put("index", n.as_bytes())]);
+    }
+    apply(&mut world, SECOND, &[put("wedding", &film()), put("index", b"3")]);
+    world
+}
+
+#[test]
+fn notes_that_a_new_seat_repeats_wait_for_no_later_film_of_their_index() {
+    let mut world = with_notes_and_a_film();
+    set_guardians_metered(&mut world, true);
+    for (index, films) in [(b"2", 0), (b"3", 1)] {
+        meet(&mut world);
+        assert!(["0", "1", "2"].iter().all(|it| world.settled(OWNER, it) == [b"text"]));
+        assert_eq!(world.settled(OWNER, "index"), [index]);
+        assert_eq!(world.settled(OWNER, "wedding").len(), films);
+        assert_eq!(world.get(SECOND, "index", Scope::Latest).unwrap(), [b"3"]);
+        assert_eq!(orphans(&mut world), [""; 0]);
+        set_guardians_metered(&mut world, false);
+    }
+}
+
+#[test]
+fn their_index_keeps_its_last_word_as_an_orphan_if_the_film_cannot_be_repeated() {
+    let mut world = with_notes_and_a_film();
+    world.put(OWNER, "wedding", b"taken");
+    world.run();
+    meet(&mut world);
+    assert!(["0", "1", "2"].iter().all(|it| world.settled(OWNER, it) == [b"text"]));
+    assert_eq!(world.get(SECOND, "index", Scope::Latest).unwrap(), [b"2", b"3"]);
+    assert_eq!(orphans(&mut world), ["index", "wedding"]);
+}
+
+#[test]
+fn a_new_seat_repeats_its_saves_in_steps_that_outlast_a_kill() {
+    const SAVES: usize = 10_000;
+    let mut world = seated_while_away();
+    let puts = |node: &mut Node| {
+        (0..SAVES).try_for_each(|n| node.put(&Key::new("many", n.to_string()), b"").map(drop))
+    };
+    world.call(SECOND, puts).unwrap();
+    let count = |world: &mut World, phone, scope, state| {
+        let entries = world.call(phone, |node| node.list("many", "", None, SAVES, scope));
+        let versions = entries.into_iter().flatten().flat_map(|it| it.versions);
+        versions.filter(|it| it.state == state && it.save.log.seat > 1).count()
+    };
+    world.set_online(SECOND, true);
+    let mut repeated = 0;
+    while repeated == 0 {
+        world.run_frames(1);
+        repeated = count(&mut world, SECOND, Scope::Latest, SaveState::Pending);
+    }
+    assert!(repeated < SAVES, "all were repeated in one step");
+    world.restart(SECOND);
+    assert!(count(&mut world, SECOND, Scope::Latest, SaveState::Pending) >= repeated);
+    meet(&mut world);
+    assert_eq!(count(&mut world, OWNER, Scope::History, SaveState::Acknowledged), SAVES);
     assert_eq!(orphans(&mut world), [""; 0]);
 }
 

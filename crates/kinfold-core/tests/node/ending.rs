@@ -642,3 +642,45 @@ fn a_value_that_only_a_pending_write_has_replaced_never_comes_first() {
     with_guardians(&mut world, &[OWNER, LAPTOP]);
     assert_eq!(settled(&mut world, OWNER), ["third", "first"]);
 }
+
+#[test]
+fn nor_does_it_after_edits_by_a_device_that_lacks_that_write_too() {
+    let mut world = family();
+    world.put(TABLET, "old", &large(&format!("first{}", " ".repeat(4_000_000))));
+    meet(&mut world, &[OWNER, TABLET]);
+    with_guardians(&mut world, &[TABLET]);
+    world.put(OWNER, "old", &large("second"));
+    [OWNER, LAPTOP].into_iter().for_each(|it| world.set_online(it, true));
+    while shown(&mut world, LAPTOP, Scope::Latest).is_empty() {
+        world.run_frames(1);
+    }
+    world.only(&[]);
+    assert_eq!(shown(&mut world, LAPTOP, Scope::History), ["second"], "the link is cut in time");
+    world.put(LAPTOP, "old", b"third");
+    [LAPTOP, SECOND].into_iter().for_each(|it| set_metered(&mut world, it, true));
+    with_guardians(&mut world, &[LAPTOP, SECOND]);
+    for edit in ["fourth", "fifth"] {
+        world.put(SECOND, "old", edit.as_bytes());
+        with_guardians(&mut world, &[TABLET, SECOND]);
+        assert_eq!(settled(&mut world, TABLET), [edit, "first"]);
+    }
+}
+
+#[test]
+fn a_removed_devices_batch_settles_whole_if_an_earlier_release_has_edited_a_part() {
+    for is_edited in [false, true] {
+        let mut world = family();
+        let batch = ["a", "b", "c"].map(|it| KeyEdit::Put(it.into(), b"batch".into()));
+        world.call(TABLET, |node| node.apply(&batch, &[])).unwrap();
+        world.put(TABLET, "later", b"note");
+        meet(&mut world, &[TABLET, LAPTOP]);
+        let key = if is_edited { "b" } else { "other" };
+        world.call(LAPTOP, |node| liar::earlier::put(node, &key.into(), b"edit")).unwrap();
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+        with_guardians(&mut world, &[OWNER]);
+        with_guardians(&mut world, &[OWNER, LAPTOP]);
+        let counts = ["a", "c", "later"].map(|it| world.settled(OWNER, it).len());
+        assert_eq!(counts, [is_edited.into(), is_edited.into(), 0]);
+        assert_eq!(world.settled(OWNER, key), [b"edit"]);
+    }
+}

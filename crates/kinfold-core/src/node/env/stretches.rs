@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Env;
 use crate::limits::RUN_FACTS_MAX;
-use crate::{Head, LogId};
+use crate::{FactId, Head, LogId};
 
 /// Where the notes of turns begin, past any count of a batch.
 const FIRST_TURN: u64 = 2 * RUN_FACTS_MAX as u64;
@@ -68,6 +68,11 @@ impl Imprint {
 }
 
 impl Spare {
+    /// One that no batch ever ends.
+    pub fn for_good(value: Head) -> Self {
+        Self { value, batch: Head { fact: FactId::default(), ..value } }
+    }
+
     /// The empty ranges by which a list has it.
     pub fn listed(self) -> [Stretch; 2] {
         [(1, self.value), (2, self.batch)]

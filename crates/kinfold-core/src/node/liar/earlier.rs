@@ -54,13 +54,14 @@ pub fn propose_addition(node: &mut Node, phone: crate::PeerKey, nonce: u64) -> R
     })
 }
 
-/// Saves a note as that release did: it descends from all that is settled, and its list says nothing of moves.
+/// Saves a note as that release did: it descends from the writes that it ends, and its list says nothing of moves.
 pub fn put(node: &mut Node, key: &crate::Key, value: &[u8]) -> Result<crate::Head> {
     use crate::node::owner::values::body::{Mutation, Value};
     node.with(node.env.own()?, |node, journal| {
         let imprint = node.env.imprint(node.env.now.wall_s);
         let plain = Mutation::encode(key, Value::Whole(value), imprint, Some(&Vec::new()));
-        let parents = journal.heads(&mut node.env.rows, &journal.root.settled)?;
+        let mut parents = journal.heads(&mut node.env.rows, &journal.root.settled)?;
+        parents.extend(node.owner().newest(journal, key)?.iter().map(|it| it.head(journal)));
         node.owner().write_fact(journal, crate::Lane::Main, false, &plain, parents, 0)
     })
 }

@@ -158,7 +158,8 @@ impl Owner<'_> {
             record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
         drop(own);
         // A backup can bring such facts back after its first base.
-        let (adopted, mut below) = (self.adopted(journal)?, journal.root.settled.clone());
+        let adopted = [self.adopted(journal)?, self.batches_to_complete(journal)?].concat();
+        let mut below = journal.root.settled.clone();
         for (tip, _) in journal.live_branches().filter(|_| !adopted.is_empty()) {
             below.join(&journal.closure(&mut self.env.rows, tip)?.ancestors);
         }
@@ -172,7 +173,7 @@ impl Owner<'_> {
             return Ok(());
         };
         let (base, mut parents) = journal.plan_base(&mut self.env.rows, epoch, closings)?;
-        parents.extend(self.seen(journal)?);
+        parents.extend(self.seen(journal)?.into_iter().chain(adopted));
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
             Err(Error::Refused(_)) => Ok(()),

@@ -37,6 +37,7 @@ use self::placing::Log;
 use self::planning::Plan;
 use self::replaced::Lists;
 use self::ties::Ties;
+use super::carry::STEP_BYTES;
 use super::values::index::RESERVED;
 use super::values::wards;
 use super::values::writes::{Keys, Write};
@@ -52,8 +53,6 @@ use crate::{Entry, Error, Head, Key, Lane, LogId, Result, SaveState, Scope, Vers
 pub(in crate::node) const CLAIMS: &str = "kinfold:succeeds";
 /// How many keys are listed at a time. A wake's step plans as many, in about a twentieth of a second.
 const PAGE_KEYS: usize = 4096;
-/// A step takes no further key once it has written this much. The store holds it in memory.
-const STEP_BYTES: u64 = 4 << 20;
 
 /// One pass over the former journal, in steps that are each committed.
 pub(in crate::node) struct Pass {

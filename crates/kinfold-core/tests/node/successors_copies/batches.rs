@@ -284,9 +284,7 @@ fn a_batch_follows_a_twin_of_another_devices_pending_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a part of the renames is acknowledged")]
-fn known_issue_renames_are_copied_whole_though_each_of_hundreds_takes_the_name_that_the_last_has_freed()
- {
+fn renames_are_copied_whole_though_each_of_hundreds_takes_the_name_that_the_last_has_freed() {
     let mut world = with_a_renamed_film(&[]);
     let name = |n: usize| if n == 0 { "film".into() } else { n.to_string() };
     put_all(&mut world, (1..=200).map(name), b"text");
@@ -300,6 +298,36 @@ fn known_issue_renames_are_copied_whole_though_each_of_hundreds_takes_the_name_t
     join_with_metered_guardians(&mut world);
     assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
     assert_eq!(world.settled(OWNER, "film").len(), 1, "a part of the renames is acknowledged");
+    set_metered(&mut world, false);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(names(&mut world, OWNER, Scope::Settled), ["wedding"]);
+    assert!((0..300).all(|it| world.settled(OWNER, &name(it)) == [b"text"]));
+    assert!(world.settled(OWNER, "300").is_empty());
+    abandon(&mut world, SECOND).unwrap();
+}
+
+#[test]
+fn the_rest_of_a_batch_is_copied_whole_behind_its_value_in_doubt() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(OWNER, "list", b"tea");
+    let put = |key: &str, value: &[u8]| KeyEdit::Put(key.into(), value.into());
+    apply(
+        &mut world,
+        &[put("list", b"milk"), put("album", b"text"), put("photo", &bytes(2, 100_000))],
+    );
+    succeed(&mut world);
+    // The founder's mark is in the bulk lane, and so never leaves.
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    set_metered(&mut world, true);
+    copy(&mut world, SECOND).unwrap();
+    for count in [0, 1] {
+        wake(&mut world, &[SECOND]);
+        assert_eq!(["album", "photo"].map(|it| world.settled(SECOND, it).len()), [count; 2]);
+        assert_eq!(world.call(SECOND, |node| node.orphans(None, 9)).unwrap().len(), 1);
+        set_metered(&mut world, false);
+    }
 }
 
 #[test]

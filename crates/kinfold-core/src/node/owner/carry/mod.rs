@@ -6,8 +6,12 @@
 //! - A word that takes the place of a batch's delete **vacates** its key as that did: a later save leaves the old
 //!   value to it.
 
+mod completing;
 mod keeping;
 mod repeating;
 mod reseated;
 pub(in crate::node::owner) mod ties;
 pub(in crate::node::owner) mod words;
+
+/// A step takes no further key once it has written this much. The store holds it in memory.
+pub(super) const STEP_BYTES: u64 = 4 << 20;

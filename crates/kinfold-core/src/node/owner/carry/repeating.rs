@@ -88,7 +88,7 @@ impl Owner<'_> {
             }
         }
         let mut parts = Vec::new();
-        for &(key, &Word { save, vacates, ref stranded }, ref plain) in &words {
+        for &(key, &Word { save, vacates, ref stranded, stands_in_for }, ref plain) in &words {
             let (value, kept) = Mutation::decode(plain).ok_or_else(gone)?.into_kept();
             let (value, before) = match (value.bytes(), value) {
                 (Some(bytes), Value::Whole(whole)) if !small.is_chunked(bytes) => {
@@ -97,14 +97,15 @@ impl Owner<'_> {
                 (Some(bytes), _) => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
                 (None, _) => (None, None),
             };
-            let spares = self.spares_for(journal, key, stranded)?;
+            let mut spares = self.spares_for(journal, key, stranded)?;
+            spares.extend(stands_in_for.map(Spare::for_good));
             parts.push(Part { key, value, before, lost, vacates, spares, kept });
         }
         parts.sort_by_key(|it| it.value.is_none());
         let saves = match &words[..] {
             [] => Vec::new(),
-            [(key, word, _)]
-                if group.ties.len() == 1 && group.needed.is_empty() && !word.vacates =>
+            [(key, word @ Word { vacates: false, stands_in_for: None, .. }, _)]
+                if group.ties.len() == 1 && group.needed.is_empty() =>
             {
                 vec![self.repeat_save(journal, key, &word.save, lost)?]
             }

@@ -4,19 +4,38 @@
 //! and its user has no reason to doubt those saves. The orphans themselves never settle (R11), so
 //! it makes new facts of them. What it wrote before it last accepted, or asked to recover, may be a
 //! thief's, and is left alone.
+//!
+//! An app's index may be in batches of notes, and then in one with a photo. Its last small write is then repeated
+//! too, as a **stand-in** that the notes can follow. That spares the index's last word, which so stays owed.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::STEP_BYTES;
 use super::ties::Tie;
+use super::words::Tied;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
+use crate::node::env::stretches::Spare;
 use crate::node::owner::values::body::Mutation;
 use crate::node::owner::values::write::{Budget, Lost};
+use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
 use crate::rows::{Table, missing};
-use crate::{Error, Head, Key, Result, SeatKey};
+use crate::{Error, Head, Key, Lane, LogId, Result, SeatKey};
+
+/// A step looks at so many facts, in about a fifth of a second.
+const STEP_FACTS: u64 = 4096;
+
+/// The part of the repeats that one flush commits.
+struct Step {
+    /// The facts that this seat has looked at, also in earlier steps.
+    passed: Cut,
+    facts: u64,
+    /// It ends once the journal is this large.
+    full_bytes: u64,
+}
 
 /// What a new seat may repeat.
 struct Owed {
@@ -91,7 +110,10 @@ impl Owner<'_> {
         self.save_strays(journal)?;
         let mut tips = self.env.vault.record(journal.id)?.device.written.clone();
         tips.retain(|tip| tip.log.seat != device.number);
-        if tips.is_empty() || !self.sees_newer_writes(journal)? {
+        if tips.is_empty()
+            || self.env.upkeep.unfinished.contains(&journal.id)
+            || !self.sees_newer_writes(journal)?
+        {
             return Ok(());
         }
         let (adopted, before) =
@@ -101,7 +123,7 @@ impl Owner<'_> {
         // Only a recovery both seats a device and begins a generation.
         let has_recovered =
             journal.epoch_at(&mut self.env.rows, device.joined)?.generation == device.joined;
-        tips.sort_by_key(|tip| Reverse(tip.log.seat));
+        tips.sort_by_key(|tip| (Reverse(tip.log.seat), tip.log.lane));
         let mut held = Vec::new();
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
             let Some(last) = journal.find(&mut self.env.rows, &tip)? else { continue };
@@ -112,28 +134,53 @@ impl Owner<'_> {
                 before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
             });
             let seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
-            owed.facts.insert(last.branch, seqs.clone());
-            held.push((tip, last, seqs));
+            owed.facts.insert(last.branch, seqs);
+            held.push((tip, last.branch));
         }
-        for (tip, last, mut seqs) in held {
+        let row = journal.key(Table::SavedAgain).number(device.number.into());
+        let passed = self.env.rows.get::<Cut>(&row)?.unwrap_or_default();
+        let mut step = Step { passed, facts: 0, full_bytes: journal.root.bytes + STEP_BYTES };
+        for (tip, branch) in held {
             self.state.budget = Budget::Allotment;
-            let saved = seqs.try_for_each(|seq| {
-                self.save_again(journal, Place { seq, ..last }, &mut owed)?;
-                // Or all the copies would wait in memory as news.
-                self.env.shed_news(journal)
-            });
+            let is_done = self.save_branch_again(journal, branch, &mut owed, &mut step);
             self.state.budget = Budget::Quota;
-            if let Err(Error::Disk(_)) = saved {
-                return saved;
+            if let Err(error @ Error::Disk(_)) = is_done {
+                return Err(error);
             }
             self.seal(journal)?;
-            // A journal that is full may have room on a later wake.
-            if saved.is_err() {
-                break;
+            match is_done {
+                Ok(true) => self.env.vault.device_mut(journal.id)?.forget_saved_again(tip),
+                Ok(false) => {
+                    self.env.upkeep.unfinished.insert(journal.id);
+                    return self.env.rows.put(&row, &step.passed);
+                }
+                // A journal that is full may have room on a later wake.
+                Err(_) => break,
             }
-            self.env.vault.device_mut(journal.id)?.forget_saved_again(tip);
         }
         Ok(())
+    }
+
+    /// Repeats what is `owed` of one branch, unless the `step` ends first. Says whether that was all.
+    fn save_branch_again(
+        &mut self,
+        journal: &mut Journal,
+        branch: usize,
+        owed: &mut Owed,
+        step: &mut Step,
+    ) -> Result<bool> {
+        let (first, last) = owed.facts[&branch].clone().into_inner();
+        for seq in first.max(step.passed.get(branch) + 1)..=last {
+            if step.facts == STEP_FACTS || journal.root.bytes >= step.full_bytes {
+                return Ok(false);
+            }
+            self.save_again(journal, Place { branch, seq }, owed)?;
+            // Or all the copies would wait in memory as news.
+            self.env.shed_news(journal)?;
+            step.passed.raise(Place { branch, seq });
+            step.facts += 1;
+        }
+        Ok(true)
     }
 
     /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
@@ -169,26 +216,13 @@ impl Owner<'_> {
         let plain = self.write_at(journal, place)?.unwrap_or_default();
         let Some(saved) = Mutation::decode(&plain) else { return Ok(()) };
         let (first, seat) = (Key::new(saved.context, saved.name), journal.seat_at(place));
-        let found = self.owed_word(journal, &first, seat, owed)?;
-        let Some((_, save)) = found.filter(|it| it.0 == place) else { return Ok(()) };
-        let own = self.writer(journal)?.number;
-        let mut tie = |owner: &mut Self, journal: &Journal| {
-            owner.tie(journal, (&first, save), |owner, key| {
-                let word = owner.owed_word(journal, key, seat, owed)?;
-                // A write of this seat has repeated that key already, or has replaced its orphans.
-                if word.is_none()
-                    && owner.newest(journal, key)?.iter().all(|it| journal.seat_at(it.place) != own)
-                {
-                    owed.left.insert(Tie::Word(key.clone()));
-                }
-                Ok(word.map(|it| it.1))
-            })
-        };
-        let mut tied = tie(self, journal)?;
+        let found = self.owed_word(journal, (&first, seat), owed, Lane::Bulk)?;
+        let Some(save) = found.filter(|it| it.0 == place).map(|it| it.1) else { return Ok(()) };
+        let mut tied = self.tie_owed(journal, (&first, save), owed)?;
         // Only the index tells what has been repeated already.
         if tied.words.len() > 1 && self.state.unsigned.is_some() {
             self.seal(journal)?;
-            tied = tie(self, journal)?;
+            tied = self.tie_owed(journal, (&first, save), owed)?;
         }
         match self.repeat(journal, &tied, Lost::Dismiss, &mut owed.left)?.refusal {
             // A later wake tries that again.
@@ -198,18 +232,68 @@ impl Owner<'_> {
         }
     }
 
-    /// The write of `key` that replaces all others, if it is of `seat` and is owed. Other seats' orphans count only
-    /// if they are followed, or a thief could block it.
+    /// All that an owed `word` needs. Notes need no large value that came after them, if stand-ins will do.
+    fn tie_owed(&mut self, journal: &Journal, word: (&Key, Head), owed: &mut Owed) -> Result<Tied> {
+        let (tied, lacked) = self.tie_up_to(journal, word, owed, Lane::Bulk)?;
+        owed.left.extend(lacked.into_iter().map(Tie::Word));
+        let is_bulk = |save: &Head| save.log.lane == Lane::Bulk;
+        if is_bulk(&word.1) || !tied.words.values().any(|it| is_bulk(&it.save)) {
+            return Ok(tied);
+        }
+        let (mut notes, lacked) = self.tie_up_to(journal, word, owed, Lane::Main)?;
+        let mut ties = notes.groups.iter().flat_map(|it| &it.ties);
+        if !lacked.is_empty() || ties.any(|it| matches!(it, Tie::Batch(last) if is_bulk(last))) {
+            return Ok(tied);
+        }
+        let seat = word.1.log.seat;
+        for (key, word) in &mut notes.words {
+            match self.owed_word(journal, (key, seat), owed, Lane::Bulk)? {
+                Some((_, last)) if last == word.save => {}
+                Some((_, last)) if self.vacating(journal, key, seat)?.is_empty() => {
+                    word.stands_in_for = Some(last);
+                }
+                _ => return Ok(tied),
+            }
+        }
+        Ok(notes)
+    }
+
+    /// What `word` needs among its seat's writes up to `lane`, and the keys of those that cannot be repeated.
+    fn tie_up_to(
+        &mut self,
+        journal: &Journal,
+        word: (&Key, Head),
+        owed: &Owed,
+        lane: Lane,
+    ) -> Result<(Tied, Vec<Key>)> {
+        let (own, mut lacked) = (self.writer(journal)?.number, Vec::new());
+        let tied = self.tie(journal, word, |owner, key| {
+            let found = owner.owed_word(journal, (key, word.1.log.seat), owed, lane)?;
+            // A write of this seat has repeated that key already, or has replaced its orphans.
+            let is_own = |it: &Write| journal.seat_at(it.place) == own && counts_in(lane, it);
+            if found.is_none() && !owner.newest(journal, key)?.iter().any(is_own) {
+                lacked.push(key.clone());
+            }
+            Ok(found.map(|it| it.1))
+        })?;
+        Ok((tied, lacked))
+    }
+
+    /// The write of `key` that replaces all others, if it is of `seat` and is owed. That seat's writes count up to
+    /// `lane`. Other seats' orphans count only if they are followed, or a thief could block it.
     fn owed_word(
         &mut self,
         journal: &Journal,
-        key: &Key,
-        seat: u32,
+        (key, seat): (&Key, u32),
         owed: &Owed,
+        lane: Lane,
     ) -> Result<Option<(Place, Head)>> {
-        let mut writes = Vec::new();
+        let (own, mut writes) = (self.writer(journal)?.number, Vec::new());
         for write in self.newest(journal, key)? {
-            let its = journal.seat_at(write.place);
+            let LogId { seat: its, lane: its_lane, .. } = write.head(journal).log;
+            if (its == seat && its_lane > lane) || (its == own && !counts_in(lane, &write)) {
+                continue;
+            }
             match its == seat || journal.epoch.has_device(its) {
                 true => writes.push(write),
                 false => writes.extend(self.write_within(journal, key, &write, &owed.followed)?),
@@ -227,4 +311,9 @@ impl Owner<'_> {
         let is_save = Mutation::decode(&plain).is_some_and(|it| !it.is_of_pass());
         Ok(is_save.then(|| (only.place, only.head(journal))))
     }
+}
+
+/// Whether a write of the new seat answers for its key up to `lane`. A stand-in leaves the bulk lane's word owed.
+fn counts_in(lane: Lane, write: &Write) -> bool {
+    lane == Lane::Main || write.spares().all(|it| it != Spare::for_good(it.value))
 }

@@ -25,6 +25,8 @@ pub(in crate::node::owner) struct Word {
     pub vacates: bool,
     /// The values that it must go on sparing, since they have no other name here.
     pub stranded: Vec<Stranded>,
+    /// The key's later word, if this is only a [stand-in](super::reseated).
+    pub stands_in_for: Option<Head>,
 }
 
 /// A word with all that it needs.
@@ -104,7 +106,8 @@ impl Owner<'_> {
         search: &mut Search,
     ) -> Result<Vec<Tie<Key>>> {
         if let Some(ties) = self.ties_set_aside(journal, &save)? {
-            let word = Word { save, vacates: ties.vacates, stranded: ties.stranded.clone() };
+            let (vacates, stranded) = (ties.vacates, ties.stranded.clone());
+            let word = Word { save, vacates, stranded, stands_in_for: None };
             search.tied.words.insert(key.clone(), word);
             search.tied.new_names.extend(ties.new_names.iter().cloned());
             return Ok(self.keys_of(journal, &ties)?.into_iter().map(Tie::Word).collect());
@@ -122,7 +125,10 @@ impl Owner<'_> {
         }
         let stranded = self.stranded_by(journal, key, &save)?;
         let vacates = !stranded.is_empty() || writes.len() > 1;
-        search.tied.words.insert(key.clone(), Word { save, vacates, stranded });
+        search
+            .tied
+            .words
+            .insert(key.clone(), Word { save, vacates, stranded, stands_in_for: None });
         self.batches_of(journal, &writes)
     }
 
@@ -206,7 +212,12 @@ impl Owner<'_> {
     }
 
     /// The writes that vacate `key` in each branch of `seat` that has any, as far back as they were unsettled.
-    fn vacating(&mut self, journal: &Journal, key: &Key, seat: u32) -> Result<Vec<Arc<[Write]>>> {
+    pub(super) fn vacating(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        seat: u32,
+    ) -> Result<Vec<Arc<[Write]>>> {
         let mut branches = Vec::new();
         for last in
             self.newest(journal, key)?.into_iter().filter(|it| journal.seat_at(it.place) == seat)

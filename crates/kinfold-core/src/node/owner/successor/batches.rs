@@ -3,12 +3,16 @@
 //! Its copies and ends cross in the [groups](crate::node::owner::carry::ties) of any carried writes. Each group is
 //! a batch again: one run behind all its chunks, which descends from the runs that it needs.
 //!
-//! A group that cannot be such a run is *parted*, as are those that need it. Its keys are then copied one by one. Only
+//! A batch that has moved a key's value needs that key's later value, so a chain of renames is one group. If no run holds
+//! that, such keys are *split*: the batch then needs only their ends, and the later values follow.
+//!
+//! A group that still cannot be a run is *parted*, as are those that need it. Its keys are then copied one by one. Only
 //! the pass's list ends what a batch has moved from there, and that follows all the copies.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::doubts::key_in_doubt;
 use super::judging::Source;
 use super::origin::SaveId;
 use super::placing::{Entry, WRITE_BYTES_MAX};
@@ -58,6 +62,9 @@ struct Outline {
     vacating: Vec<Write>,
     /// Whether it has several values, a twin, or more than a few replaced writes.
     is_busy: bool,
+    /// Whether it has one value, and batches have moved all that it ends.
+    may_split: bool,
+    is_split: bool,
 }
 
 impl Copying<'_, '_> {
@@ -90,6 +97,9 @@ impl Copying<'_, '_> {
         let Some(mut turn) = self.pass.batches.turn.take() else { return Ok(false) };
         if let Some(group) = turn.groups.pop() {
             let facts = self.write_group(&group, Small::Chunked)?;
+            if facts.is_none() && self.split(&group) {
+                return self.begin_batches(turn.key).map(|()| true);
+            }
             self.note_crossed(group.ties, facts);
             self.pass.batches.turn = Some(turn);
             return Ok(true);
@@ -102,6 +112,19 @@ impl Copying<'_, '_> {
         }
         let rest = self.plan_afresh(&turn.key)?;
         self.copy_key(&turn.key, rest).map(|()| true)
+    }
+
+    /// Splits those keys of `group` that allow it, and says whether there were any.
+    fn split(&mut self, group: &Group) -> bool {
+        let mut has_split = false;
+        for (key, _) in group.words() {
+            if let Some(outline) = self.pass.batches.outlines.get_mut(key)
+                && std::mem::take(&mut outline.may_split)
+            {
+                (outline.is_split, outline.is_busy, has_split) = (true, true, true);
+            }
+        }
+        has_split
     }
 
     fn note_crossed(&mut self, ties: BTreeSet<Tie<Word>>, facts: Option<Vec<Head>>) {
@@ -132,12 +155,17 @@ impl Copying<'_, '_> {
                         at = Some(its);
                     }
                 }
+                let mut is_move = outline.vacating.iter().any(|it| it.fact == member.save.fact);
                 if member.bytes.is_some() {
                     let movers = owner.movers(former, (key, &outline.vacating), &write)?;
                     needs.extend(owner.batches_of(former, &movers)?);
+                    is_move = !movers.is_empty();
+                }
+                if is_move && outline.is_split {
+                    at = Some(outline.values.len());
                 }
             }
-            needs.push(Tie::Word((member.key, at.unwrap_or(outline.needs.len() - 1))));
+            needs.push(Tie::Word((member.key, at.unwrap_or(word_with_ends(&outline.values)))));
         }
         Ok(needs)
     }
@@ -161,9 +189,12 @@ impl Copying<'_, '_> {
         let is_busy = plan.verdict.current.len() > 1
             || !plan.twinned.is_empty()
             || plan.verdict.replaced.len() + plan.verdict.deletes.len() > FEW;
+        let mut may_split = plan.verdict.current.len() == 1 && !plan.vacating.is_empty();
+        for of in plan.held.iter().filter_map(Write::copy_of).filter(|it| ends.contains(&it.id)) {
+            may_split = may_split && !self.movers_of_copy(key, &plan.vacating, &of)?.is_empty();
+        }
         let (values, mut needs, mut lacked) = (plan.verdict.current, Vec::new(), Vec::new());
-        // Only a key with one value has no word for its ends alone.
-        for at in 0..values.len() + usize::from(values.len() != 1) {
+        for at in 0..=values.len() {
             let save = values.get(at).map(|it| it.version.save);
             let is_among = |all: &[Source]| all.iter().any(|it| Some(it.version.save) == save);
             let writes = match save {
@@ -179,9 +210,10 @@ impl Copying<'_, '_> {
             lacked.extend(is_among(&plan.values).then_some(at));
         }
         if lacked.is_empty() && !ends.is_empty() {
-            lacked.push(needs.len() - 1);
+            lacked.push(word_with_ends(&values));
         }
-        Ok(Outline { values, needs, lacked, ends, vacating: plan.vacating, is_busy })
+        let (vacating, is_split) = (plan.vacating, false);
+        Ok(Outline { values, needs, lacked, ends, vacating, is_busy, may_split, is_split })
     }
 
     /// What the words of `key` end, and the writes that may have moved any of that. The pass's list ends the rest.
@@ -246,20 +278,32 @@ impl Copying<'_, '_> {
     ) -> Result<bool> {
         let plan = self.plan_afresh(key)?;
         let outline = &self.pass.batches.outlines[key];
-        let source = outline.values.get(*at);
-        let is_it = |it: &&Source| source.is_some_and(|its| its.version.save == it.version.save);
-        let value = plan.values.iter().chain(&plan.twinned).find(is_it).cloned();
-        if plan.awaits_doubts
-            || plan.doubted.iter().any(|it| is_it(&it))
-            || source.is_some_and(|it| plan.awaited.contains(&it.version.save))
-            || outline.values.len() > COPIED_VALUES_MAX
-        {
+        if plan.awaits_doubts || outline.values.len() > COPIED_VALUES_MAX {
             return Ok(false);
         }
+        let source = outline.values.get(*at).cloned();
+        let is_it = |it: &&Source| source.iter().any(|its| its.version.save == it.version.save);
+        let value = plan.values.iter().chain(&plan.twinned).find(is_it).cloned();
+        if let Some(doubted) = plan.doubted.iter().find(is_it) {
+            self.set_aside(key, doubted)?;
+            self.review_live()?;
+        }
+        if let Some(source) = &source
+            && (plan.doubted.iter().any(|it| is_it(&it))
+                || plan.awaited.contains(&source.version.save))
+        {
+            // A value in doubt is safe where it is set aside.
+            let aside = self.live_writes(&key_in_doubt(key, source))?;
+            let Some(aside) = aside.iter().find(|it| self.may_follow(it.place)) else {
+                return Ok(false);
+            };
+            behind.push(aside.head(self.successor));
+        }
+        let outline = &self.pass.batches.outlines[key];
         let mut ends = outline.ends.clone();
         if value.is_none() {
             ends.retain(|it| plan.outdated.contains(it) || plan.unheard.contains(it));
-            let names = source.map_or(&[][..], |it| &it.names);
+            let names = source.as_ref().map_or(&[][..], |it| &it.names);
             let is_its =
                 |it: &&Write| it.bytes.is_none() || it.originals().any(|of| names.contains(&of));
             let pending = Vec::from_iter(plan.held.iter().filter(is_its).map(|it| it.place));
@@ -297,6 +341,11 @@ impl Outline {
     fn vacates(&self) -> bool {
         !(self.ends.is_empty() || self.vacating.is_empty())
     }
+}
+
+/// The word by which a key with these `values` ends what it must. An only value does that itself.
+fn word_with_ends(values: &[Source]) -> usize {
+    if values.len() == 1 { 0 } else { values.len() }
 }
 
 /// The writes of one batch have been in one run before, but its small values may have been chunks then.

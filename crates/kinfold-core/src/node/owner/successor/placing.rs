@@ -109,8 +109,11 @@ impl Copying<'_, '_> {
         behind: &[Head],
     ) -> Result<Option<usize>> {
         let mut streams = Vec::from_iter(OWN..ENDING);
+        let below = self.successor.find_held(&mut self.owner.env.rows, behind)?.ancestors;
         for (key, entry) in entries {
-            let staying = self.staying(&entry.held, &entry.ends);
+            let mut staying = self.staying(&entry.held, &entry.ends);
+            // A pass's end spares a value only for its own run, which a write behind it has.
+            staying.retain(|it| it.bytes.is_some() || it.is_owners() || !below.has(it.place));
             if !staying.is_empty() {
                 let sides = self.sides_beside(key, &staying, behind)?;
                 streams.retain(|it| sides.contains(it));

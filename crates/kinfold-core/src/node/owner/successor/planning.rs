@@ -263,7 +263,7 @@ impl Copying<'_, '_> {
         Ok(!writes.is_empty())
     }
 
-    fn live_writes(&mut self, key: &Key) -> Result<Vec<Write>> {
+    pub(super) fn live_writes(&mut self, key: &Key) -> Result<Vec<Write>> {
         let mut writes = Vec::new();
         for newest in self.owner.newest(self.successor, key)? {
             writes.extend(self.owner.write_within(

@@ -124,19 +124,26 @@ impl Owner<'_> {
         // Readers look only at the last write of each log, and a compaction drops the other ancestors.
         let mut ancestors = Vec::from_iter(beside.newest.iter().filter(|it| below.has(it.place)));
         ancestors.sort_by_key(|it| it.head(journal).log != log);
+        let mut hints = Vec::new();
+        for by in pending {
+            let values = by.hashes().filter(|it| !by.spares_value(it));
+            hints.extend(values.map(|value| Spare { value, batch: by.head(journal) }));
+        }
         for by in ancestors.into_iter().chain(firm) {
             self.repeat_hashes(journal, log, beside, by, &mut listing)?;
+            hints.extend(by.spares().filter(|it| by.lists_hash(it.batch.fact)));
         }
-        // A value that this device lacks shows until such a pending write settles, but behind this one.
-        for by in pending.into_iter().filter(|_| writing == Writing::Put) {
-            for value in by.hashes().filter(|it| !by.spares_value(it)) {
-                if !(listing.hashes.contains(&value) || listing.unlisted.contains(&value))
-                    && listing.spares.len() < few
-                    && journal.find(&mut self.env.rows, &value)?.is_none()
-                    && !self.has_rider(journal, &value, log, below)?
-                {
-                    listing.add_hint(Spare { value, batch: by.head(journal) });
-                }
+        // A value that this device lacks shows until the pending write that lists it settles, but behind this one.
+        for hint @ Spare { value, batch } in hints.into_iter().filter(|_| writing == Writing::Put) {
+            if !(listing.hashes.contains(&value) || listing.unlisted.contains(&value))
+                && listing.spares.len() < few
+                && journal.find(&mut self.env.rows, &value)?.is_none()
+                && journal
+                    .find(&mut self.env.rows, &batch)?
+                    .is_none_or(|it| !journal.root.settled.has(it))
+                && !self.has_rider(journal, &value, log, below)?
+            {
+                listing.add_hint(hint);
             }
         }
         Ok(listing)

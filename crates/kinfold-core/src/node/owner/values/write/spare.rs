@@ -14,36 +14,55 @@ use crate::node::owner::values::writes::Write;
 use crate::{Head, Key, Lane, LogId, Result};
 
 impl Owner<'_> {
-    /// Saves the write `plain` of `key`, which would otherwise name `parents`.
+    /// Saves all `writes` or none, which would otherwise name `parents`. Each is a key and a plain text.
     pub(super) fn write_beyond_quota(
         &mut self,
         journal: &mut Journal,
-        key: &Key,
-        plain: &[u8],
+        writes: &[(&Key, Vec<u8>)],
         mut parents: Vec<Head>,
-    ) -> Result<Head> {
+    ) -> Result<Vec<Head>> {
         let device = self.writer(journal)?;
         let main = self.own_log(journal, &device, Lane::Main)?;
         if self.state.unsigned.as_ref().is_none_or(|unsigned| unsigned.run.log != main.spare()) {
             self.seal(journal)?;
         }
+        let bytes: u64 = writes.iter().map(|(_, plain)| weight_bytes(journal, plain)).sum();
         if self.may_write_in(journal, main.spare())? {
-            let (settled, has_pending) = self.settled_parents(journal, key, main.spare(), plain)?;
-            self.spare_room(
-                journal,
-                (1 + u64::from(has_pending)) * 2 * weight_bytes(journal, plain),
-            )?;
-            let room = self.spare_room(journal, weight_bytes(journal, plain))?;
-            let head = self.write_in(journal, main.spare(), room, false, plain, settled)?;
-            if !has_pending {
-                return Ok(head);
+            let (mut settled, mut has_pending) = (Vec::new(), false);
+            for (key, plain) in writes {
+                let its = self.settled_parents(journal, key, main.spare(), plain)?;
+                settled.extend(its.0);
+                has_pending |= its.1;
             }
-            // The key's pending writes are replaced by a second write, which waits behind them.
+            self.spare_room(journal, (1 + u64::from(has_pending)) * 2 * bytes)?;
+            let saves = self.write_in_spare_room(journal, main.spare(), writes, settled)?;
+            if !has_pending {
+                return Ok(saves);
+            }
+            // The keys' pending writes are replaced by second writes, which wait behind them.
             self.seal(journal)?;
-            parents.push(head);
+            parents.extend(saves.last());
         }
-        let room = self.spare_room(journal, weight_bytes(journal, plain))?;
-        self.write_in(journal, main, room, false, plain, parents)
+        self.spare_room(journal, bytes)?;
+        self.write_in_spare_room(journal, main, writes, parents)
+    }
+
+    /// Several `writes` get a run of their own.
+    fn write_in_spare_room(
+        &mut self,
+        journal: &mut Journal,
+        log: LogId,
+        writes: &[(&Key, Vec<u8>)],
+        mut parents: Vec<Head>,
+    ) -> Result<Vec<Head>> {
+        let mut write = |owner: &mut Self, journal: &mut Journal, (_, plain): &(&Key, Vec<u8>)| {
+            let room = owner.spare_room(journal, weight_bytes(journal, plain))?;
+            owner.write_in(journal, log, room, false, plain, std::mem::take(&mut parents))
+        };
+        match writes {
+            [only] => Ok(vec![write(self, journal, only)?]),
+            _ => self.write_whole_run(journal, writes, write),
+        }
     }
 
     /// Writes a fact that is no value of the owner's in `lane`. Past the quota it takes the room for deletes.
