@@ -16,5 +16,4 @@
 
 **A wrong guess** was that a commit makes a salvage durable. A start replays the end of the log, and drops all of a bin's records after a bad one. So a failed read of a leaf now has the index written.
 
-**Left open.** The whole mailbox still goes if the damage is in its head or its commits, if the disk is full, or if a start meets it first.
-The head has all of a small mailbox (`known_issue_a_save_outlasts_damage_to_the_summary_on_both_relays_that_have_it`). Its sound layers could be searched for whole runs, since those are signed.
+**Later,** damage to the head or the commits, and rot that a start meets first, [were mended too](restart-drops-all-behind-rot.md).

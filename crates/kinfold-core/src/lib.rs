@@ -73,7 +73,7 @@ pub use relay::{
     CellCounts, CellFigures, Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts,
     Forwarder, Front, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName,
     PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason,
-    PushWays, Quarantine, Reader, RelayNode, Revision, Search, Stint, StoreDepot, TEND_MS,
+    PushWays, Quarantine, Reader, RelayNode, Remains, Revision, Search, Stint, StoreDepot, TEND_MS,
     TakenOrder, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures, TwinLane, TwinLink, TwinOutput,
     Visit, Waking, Warrant,
 };

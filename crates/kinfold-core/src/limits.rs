@@ -329,6 +329,8 @@ pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
 pub const HAD_HEADS_MAX: usize = 16;
 /// A mailbox that starts again more often than this within one refill joins its two oldest tails.
 pub(crate) const TAILS_MAX: u64 = 64;
+/// What a relay of a cell takes from the damaged parts of one mailbox. Its twins or guardians must bring the rest.
+pub const SCRAP_BYTES_MAX: usize = 4 << 20;
 /// The unproven heads that a mailbox keeps apart. A further one counts as missed.
 pub(crate) const UNPROVEN_HEADS_MAX: usize = 64;
 /// The phones whose last stamps a mailbox keeps. It says nothing of further ones.

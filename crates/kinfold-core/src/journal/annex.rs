@@ -7,7 +7,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal};
-use crate::PeerKey;
+use crate::rows::Rows;
+use crate::{JournalId, PeerKey, Result};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Annex {
@@ -26,8 +27,15 @@ pub(crate) struct Member {
 }
 
 impl Journal {
+    /// One that holds nothing yet, not even its genesis, and has these `tails`.
+    pub fn with_tails(rows: &mut Rows, id: JournalId, tails: Range<u64>) -> Result<Self> {
+        let mut journal = Self::empty(id);
+        (journal.root.number, journal.root.annex.tail) = (tails.end, Some(tails.start));
+        rows.put(&Self::roster_key(id), &journal.epoch).map(|()| journal)
+    }
+
     /// The prefixes of the facts that came after forgotten ones, one for each time that the mailbox has
-    /// started again. They wait there until members have given those back.
+    /// started again. They wait there until members have given those back. So does all that damage has left of it.
     pub fn tails(&self) -> Range<u64> {
         self.root.annex.tail.unwrap_or(self.root.number)..self.root.number
     }

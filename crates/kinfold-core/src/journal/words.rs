@@ -2,7 +2,7 @@
 
 use super::{Journal, News, Verdict};
 use crate::Result;
-use crate::rows::{Rows, Table};
+use crate::rows::{RowKey, Rows, Table};
 use crate::word::Word;
 
 impl Journal {
@@ -18,6 +18,12 @@ impl Journal {
         let words = self.words(rows)?;
         rows.delete(&self.key(Table::Words))?;
         if words.is_empty() { Ok(()) } else { rows.put(&new.key(Table::Words), &words) }
+    }
+
+    /// Takes in those under prefix `old`.
+    pub fn take_words(&mut self, rows: &mut Rows, old: u64) -> Result<()> {
+        let words: Vec<Word> = rows.get(&RowKey::new(old, Table::Words))?.unwrap_or_default();
+        words.into_iter().try_for_each(|word| self.offer_word(rows, word).map(drop))
     }
 
     /// Checks and stores a word from a peer.

@@ -39,6 +39,13 @@ impl Bin {
         key.get(..10).filter(|_| is_run)
     }
 
+    /// Whether `key` has the form of one whose row is signed: a commit, a statement or a run.
+    pub fn is_signed(self, key: &[u8]) -> bool {
+        let forms = [(Table::Beginning, 14), (Table::Statement, 23), (Table::Segment, 18)];
+        let is_it = |(table, bytes): (Table, usize)| key.len() == bytes && key[5] == table as u8;
+        matches!(self, Self::Mailbox(_)) && key.starts_with(&[0; 3]) && forms.into_iter().any(is_it)
+    }
+
     /// If the row under `key` is about one epoch: its number. Such rows are in the order of their epochs in each
     /// table, and few visits read or change those before the last [`RECENT_EPOCHS`](Self::RECENT_EPOCHS).
     pub fn epoch_of(self, key: &[u8]) -> Option<u64> {
@@ -103,6 +110,14 @@ impl Losses {
     }
 }
 
+/// What is left of a damaged bin.
+pub struct Remains {
+    /// Its sound rows. Their next commit drops all others.
+    pub rows: Box<dyn Store>,
+    /// What looks like [signed](Bin::is_signed) rows among the others. Any may be garbled, or was deleted long ago.
+    pub scraps: Vec<Row>,
+}
+
 /// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.
 ///
 /// A bin's [`Store::commit`] is atomic, and does not wait for the disk: what was committed is durable
@@ -114,6 +129,12 @@ pub trait Depot: Send + Sync {
     /// The same, if that neither waits nor fails.
     fn open_at_hand(&self, _bin: Bin) -> Option<Box<dyn Store>> {
         None
+    }
+
+    /// Opens a bin however damaged it is, and reads all of it.
+    fn salvage(&self, bin: Bin) -> Result<Remains, DiskError> {
+        let mut rows = self.open(bin)?;
+        rows.salvage().map(|_| Remains { rows, scraps: Vec::new() })
     }
 
     /// The stint that it is in.

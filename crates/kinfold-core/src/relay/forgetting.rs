@@ -7,6 +7,7 @@ use super::{members, objects};
 use crate::journal::{Annex, Cut, Journal, Member, Place, STEP_BYTES, Work};
 use crate::limits::{HEADS_MAX, TAILS_MAX, UNPROVEN_HEADS_MAX};
 use crate::rows::{RowKey, Rows, Table};
+use crate::statement::Section;
 use crate::sync::Positions;
 use crate::{Head, Result};
 
@@ -73,12 +74,15 @@ fn drop_tails_before(journal: &mut Journal, rows: &mut Rows, first: u64) -> Resu
     Ok(())
 }
 
-/// The first tail in which any facts wait, or else the journal's own prefix.
+/// The first tail in which any facts wait, or anything that follows a lost commit. Or else the journal's own prefix.
 fn first_waiting(journal: &Journal, rows: &mut Rows) -> Result<u64> {
+    let (chain, later) = (journal.root.chain, Section::of(journal.root.chain).0);
+    let firsts = [(Table::Segment, 0), (Table::Beginning, chain), (Table::Statement, later)];
     for tail in journal.tails() {
-        let segments = RowKey::new(tail, Table::Segment);
-        if rows.first_bytes(&segments, &segments.clone().end())?.is_some() {
-            return Ok(tail);
+        for (table, first) in firsts.map(|(table, first)| (RowKey::new(tail, table), first)) {
+            if rows.first_bytes(&table.clone().number(first), &table.end())?.is_some() {
+                return Ok(tail);
+            }
         }
     }
     Ok(journal.root.number)
@@ -95,18 +99,8 @@ pub(super) fn start_again(journal: &mut Journal, rows: &mut Rows, wall_s: u64) -
     forgotten.extend(journal.heads(rows, &safe)?);
     forgotten.truncate(HEADS_MAX);
     rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
-    put_facts_in_tail(journal, rows, wall_s)
-}
-
-/// The same, without reading a fact or asking for any.
-pub(super) fn put_facts_in_tail(journal: &mut Journal, rows: &mut Rows, wall_s: u64) -> Result<()> {
     // An earlier tail may have the only copy of a pending save. Members give its statements again.
-    let mut first = first_waiting(journal, rows)?;
-    if first + TAILS_MAX <= journal.root.number {
-        join_next_tail(journal, rows, first)?;
-        first += 1;
-    }
-    drop_tails_before(journal, rows, first)?;
+    make_room_for_tail(journal, rows)?;
     if let Some(statements) = journal.tails().last().map(|it| RowKey::new(it, Table::Statement)) {
         rows.delete_range(&statements, &statements.clone().end())?;
     }
@@ -120,6 +114,16 @@ pub(super) fn put_facts_in_tail(journal: &mut Journal, rows: &mut Rows, wall_s: 
     *journal = journal.without_facts(rows)?;
     journal.root.annex = annex;
     Ok(())
+}
+
+/// Drops the first tails while nothing waits in them, and joins the next ones while they are too many.
+pub(super) fn make_room_for_tail(journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+    let mut first = first_waiting(journal, rows)?;
+    while first + TAILS_MAX <= journal.root.number {
+        join_next_tail(journal, rows, first)?;
+        first += 1;
+    }
+    drop_tails_before(journal, rows, first)
 }
 
 /// Notes a guardian's word that these `heads` are settled. The receipts that show it may not fit.
@@ -188,7 +192,8 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
 /// Takes back as much of the tails as follows from what is held. Says whether that was anything.
 /// The rest stays for as long as there is room, since a member may yet bring what it follows from.
 pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<bool> {
-    let (Some(last), before) = (journal.tails().last(), journal.digest()) else {
+    let last = journal.tails().last().filter(|_| journal.root.chain > 0);
+    let (Some(last), before) = (last, journal.digest()) else {
         return Ok(false);
     };
     let mut count = None;
@@ -198,7 +203,9 @@ pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<b
     }
     let is_empty = first_waiting(journal, rows)? > last;
     if is_empty || still_forgotten(journal, rows)?.is_empty() {
-        journal.take_statements(rows, last, true, &mut { Work::UNLIMITED })?;
+        for tail in journal.tails() {
+            journal.take_statements(rows, tail, true, &mut { Work::UNLIMITED })?;
+        }
         journal.news.clear();
     }
     if is_empty {

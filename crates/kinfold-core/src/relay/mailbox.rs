@@ -13,6 +13,8 @@ mod words;
 use std::sync::Arc;
 
 use self::keeping::Effects;
+#[cfg(test)]
+pub(super) use self::salvaging::rebuild;
 use self::slipping::InCell;
 pub(super) use self::twinning::{Clearance, Fate, Share, is_sound};
 use super::inbox::Prompt;
@@ -626,7 +628,7 @@ impl Mailbox {
         if !was_awaited && Refill::is_awaited(journal, rows)? {
             self.have_all_compare();
         }
-        if taken.has_stored_facts {
+        if taken.has_stored_facts || journal.root.chain > chain {
             self.take_back_tail((journal, rows), now)?;
         }
         Ok(())
@@ -655,6 +657,9 @@ impl Mailbox {
         (relay, mut caller): (&Mailboxes, Option<&mut Caller>),
         now: Time,
     ) -> Result<()> {
+        if journal.root.chain > before.chain && !relay.is_alone() {
+            salvaging::take_back_commits(journal, rows)?;
+        }
         Arrivals::note(journal, rows, now.wall_s)?;
         relay.time_news((journal, rows), now)?;
         let proposed = (journal.root.chain > before.chain).then_some(before.proposed);

@@ -51,7 +51,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use self::alone::Alone;
 pub use self::bans::{BanNumber, BanOrder, TakenOrder};
-pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
+pub use self::depot::{Bin, Depot, Indexed, Losses, Remains, Stint, StoreDepot};
 pub use self::forwarding::{
     Berth, Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
     TrunkOutput,

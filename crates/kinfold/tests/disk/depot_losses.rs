@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kinfold::store::FileDepot;
-use kinfold_core::{Bin, Depot, DiskError, JournalId, Losses};
+use kinfold_core::{Bin, Depot, DiskError, JournalId, Losses, Remains, Row};
 use rustix::io::Errno;
 
 use crate::faults::fail_each_call;
@@ -136,21 +136,82 @@ fn a_folder_that_has_gone_back_stays_another_one_though_its_new_number_found_no_
     assert_ne!(start(dir.path()).unwrap().1, before);
 }
 
-#[test]
-#[should_panic = "the sound rows are gone"]
-fn known_issue_a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_a_start_meets_it_first()
-{
-    let (dir, bin) = (tempdir_in_memory(), Bin::Mailbox(ONE));
-    let (depot, _) = start(dir.path()).unwrap();
-    let mut rows = depot.open(bin).unwrap();
-    rows.put(&Bin::DIGEST_KEY, &[1; 8]).and_then(|()| rows.commit()).unwrap();
+/// Syncs a mailbox of a cell that gets a run of each of these lengths. Returns the runs, and where their records begin.
+fn with_runs(dir: &Path, lengths: &[usize]) -> (Vec<Row>, Vec<u64>) {
+    let (depot, _) = start(dir).unwrap();
+    let (mut rows, mut places) = (depot.open(Bin::Mailbox(ONE)).unwrap(), Vec::new());
+    let run = |(seq, bytes): (u8, &usize)| {
+        let key = [&[0, 0, 0, 0, 1, 12][..], &[0; 11], &[seq]].concat();
+        (key, pattern(seq.into(), *bytes))
+    };
+    let runs = Vec::from_iter((1..).zip(lengths).map(run));
+    for (key, value) in &runs {
+        places.push(length(&last_segment(dir)));
+        rows.put(&Bin::DIGEST_KEY, &[key[17]; 8]).and_then(|()| rows.put(key, value)).unwrap();
+        rows.commit().and_then(|()| depot.sync()).unwrap();
+    }
+    (runs, places)
+}
+
+/// How many of these `runs` are neither among the rows nor the scraps. The rows are committed.
+fn lost_after_salvage(depot: &FileDepot, runs: &[Row]) -> usize {
+    let Remains { mut rows, mut scraps } = depot.salvage(Bin::Mailbox(ONE)).unwrap();
+    rows.commit().unwrap();
     drop(rows);
-    (1..=3).for_each(|key| commit(&depot, ONE, key, 200_000).unwrap());
-    depot.sync().unwrap();
-    drop(depot);
+    let kept = depot.open(Bin::Mailbox(ONE)).unwrap().scan(&[], &[u8::MAX], 99).unwrap();
+    let held_bytes: usize = kept.iter().map(|(key, value)| key.len() + value.len()).sum();
+    assert_eq!(depot.held_bytes(), held_bytes as u64);
+    scraps.extend(kept);
+    runs.iter().filter(|run| !scraps.contains(run)).count()
+}
+
+#[test]
+fn a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_a_start_meets_it_first() {
+    let (dir, bin) = (tempdir_in_memory(), Bin::Mailbox(ONE));
+    let (runs, _) = with_runs(dir.path(), &[200_000; 3]);
     flip_bit(&last_segment(dir.path()), 8 * 100_000);
     let (depot, _) = start(dir.path()).unwrap();
-    assert!(has(&depot, ONE, 2) && has(&depot, ONE, 3), "the sound rows are gone");
+    assert_eq!(lost_after_salvage(&depot, &runs[1..]), 0, "the sound rows are gone");
+    assert_eq!(depot.take_losses().mailboxes, [ONE]);
+    depot.sync().unwrap();
+    drop(depot);
+    let (depot, _) = start(dir.path()).unwrap();
+    assert_eq!(depot.take_losses(), Losses::default());
+    assert_eq!(depot.open(bin).unwrap().get(&runs[2].0), Ok(Some(runs[2].1.clone())));
+}
+
+#[test]
+fn a_flipped_bit_anywhere_costs_a_cells_small_mailbox_one_run_at_most() {
+    let original = tempdir_in_memory();
+    let (runs, places) = with_runs(original.path(), &[40, 40, 40, 40]);
+    for at in places[0]..length(&last_segment(original.path())) {
+        let dir = tempdir_in_memory();
+        for file in fs::read_dir(original.path()).unwrap().map(Result::unwrap) {
+            (file.file_name() != "reserve")
+                .then(|| fs::copy(file.path(), dir.path().join(file.file_name())).unwrap());
+        }
+        flip_bit(&last_segment(dir.path()), 8 * at);
+        let depot = FileDepot::open(dir.path()).unwrap();
+        assert_ne!(depot.take_losses(), Losses::default(), "{at}");
+        assert!(lost_after_salvage(&depot, &runs) <= 1, "{at}");
+    }
+}
+
+#[test]
+fn a_cells_mailbox_keeps_its_leaves_if_its_head_rots_and_its_head_if_a_file_goes() {
+    for is_head_rotten in [true, false] {
+        let dir = tempdir_in_memory();
+        let (runs, _) = with_runs(dir.path(), &[600_000, 600_000, 200_000, 200_000, 40]);
+        let paths = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let first = paths.filter(|it| it.to_string_lossy().contains("log-")).min().unwrap();
+        match is_head_rotten {
+            true => flip_bit(&last_segment(dir.path()), 8 * length(&last_segment(dir.path())) - 1),
+            false => fs::remove_file(first).unwrap(),
+        }
+        let (depot, _) = start(dir.path()).unwrap();
+        assert_eq!(depot.scrub(), Ok(vec![Bin::Mailbox(ONE)]));
+        assert_eq!(lost_after_salvage(&depot, &runs), if is_head_rotten { 0 } else { 2 });
+    }
 }
 
 #[test]

@@ -166,10 +166,15 @@ impl Mailbox {
         if slip.lapse.is_called_off() && slip.lapse != before.lapse {
             Idle::note_use(rows, cell.now)?;
         }
-        let has_dropped = match slip.rules_out(before).filter(|_| journal.root.chain > 0) {
+        let has_goods = journal.root.chain > 0 || !journal.tails().is_empty();
+        let has_dropped = match slip.rules_out(before).filter(|_| has_goods) {
             None => false,
-            Some(RuledOut::All) => self.drop_all(cell.relay, journal, rows).map(|()| true)?,
-            Some(RuledOut::Facts) => drop_facts(journal, rows).map(|()| true)?,
+            Some(RuledOut::Facts) if journal.root.chain > 0 => {
+                drop_facts(journal, rows).map(|()| true)?
+            }
+            Some(RuledOut::All | RuledOut::Facts) => {
+                self.drop_all(cell.relay, journal, rows).map(|()| true)?
+            }
             Some(RuledOut::Bodies(first)) => {
                 set_aside_from((journal, rows), first, cell.now.wall_s)?
             }

@@ -1,14 +1,21 @@
-//! What a relay of a cell keeps of a mailbox that has lost rows.
+//! What a relay of a cell keeps of a damaged mailbox: all that is signed, and its slip if that is sound.
 //!
-//! It may have the last copy of a confirmed save. So all facts that can be read go into a [tail](Journal::tails), and
-//! come back once the mailbox holds those before them. It counts as damaged all the same.
+//! It may have the last copy of a confirmed save. So the journal starts empty, with all that is left as its
+//! [tails](Journal::tails). Each row there is checked as a peer's would be, and comes back once the mailbox holds what it
+//! follows from. The mailbox counts as damaged all the same.
 
+use std::ops::Range;
+
+use super::twinning::is_sound;
 use super::{Mailbox, Replica};
-use crate::journal::Journal;
+use crate::chain::Beginning;
+use crate::ids::decode;
+use crate::journal::{Journal, Segment, Work};
 use crate::relay::slip::Slip;
-use crate::relay::{Bin, Mailboxes, forgetting};
-use crate::rows::{RowKey, Rows};
-use crate::{DiskError, Error, Result, Time};
+use crate::relay::{Bin, Mailboxes, Remains, forgetting, objects};
+use crate::rows::{RowKey, Rows, Table, unreadable};
+use crate::statement::Statement;
+use crate::{DiskError, Error, JournalId, Result, Row, Time};
 
 impl Mailbox {
     /// Drops a mailbox that has lost rows, or in a cell only those. Its twins then refill it.
@@ -18,8 +25,8 @@ impl Mailbox {
             return self.forget(relay, now);
         }
         match relay.commits.watch(self.salvage(relay, now)) {
-            Ok(false) | Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
-            result => result.map(drop),
+            Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
+            result => result,
         }
     }
 
@@ -36,32 +43,82 @@ impl Mailbox {
         Ok(())
     }
 
-    /// Says whether it could. If all rows can be read, they contradict each other, and would again.
-    fn salvage(&mut self, relay: &Mailboxes, now: Time) -> Result<bool> {
+    fn salvage(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
         self.unload(relay);
-        let mut rows = Rows::new(relay.depot.open(Bin::Mailbox(self.id))?);
-        let lost = rows.salvage()?.unwrap_or_default();
-        // The rows beside the journal say which goods and objects count.
-        let is_of_journal = |first: &[u8]| RowKey::from(first).journal_number() > 0;
-        if lost.is_empty() || !lost.iter().all(|it| is_of_journal(it.start())) {
-            return Ok(false);
-        }
-        let (mut journal, slip) = (Journal::load(&mut rows, self.id)?, Slip::load(&mut rows)?);
-        if journal.root.chain == 0 {
-            return Ok(false);
-        }
-        forgetting::put_facts_in_tail(&mut journal, &mut rows, now.wall_s)?;
-        // Or a twin would take its gaps for filled by what is left.
-        if slip.ahead_of_goods() != slip {
-            slip.ahead_of_goods().save(&mut rows)?;
-        }
-        journal.commit_step(&mut rows)?;
-        drop(rows);
+        rebuild(self.id, relay.depot.salvage(Bin::Mailbox(self.id))?)?;
         self.twinning.forget_goods();
         self.with(relay, |mailbox, Replica { journal, .. }| {
             journal.dirty = true;
             mailbox.tell_all(now);
-            Ok(true)
+            Ok(())
         })
     }
+}
+
+/// Takes back the commits that follow from those that are held, and the statements that need no fact. They are news,
+/// since they may change who can read.
+pub(super) fn take_back_commits(journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+    let (number, mut work, mut chain) = (journal.root.number, Work::UNLIMITED, None);
+    while chain.replace(journal.root.chain) != chain {
+        for tail in journal.tails() {
+            journal.take_commits(rows, tail, || number, &mut work)?;
+        }
+    }
+    for tail in journal.tails() {
+        journal.take_statements(rows, tail, false, &mut work)?;
+        journal.take_words(rows, tail)?;
+    }
+    Ok(())
+}
+
+/// It decodes each row that it leaves in a tail. One that failed only later would be salvaged again and again.
+pub(in crate::relay) fn rebuild(id: JournalId, Remains { rows, scraps }: Remains) -> Result<()> {
+    let rows = &mut Rows::new(rows);
+    Slip::salvage(rows)?;
+    keep_scraps(rows, scraps)?;
+    let tails = prefixes(rows)?;
+    if tails.is_empty() {
+        return rows.commit();
+    }
+    let mut journal = Journal::with_tails(rows, id, tails.clone())?;
+    objects::note_all_named(&journal, rows)?;
+    take_back_commits(&mut journal, rows)?;
+    for commits in tails.map(|tail| RowKey::new(tail, Table::Beginning)) {
+        let mut are_readable = true;
+        rows.visit(&commits, &commits.clone().end(), &mut |_, row| {
+            are_readable = decode::<Beginning>(row).is_some();
+            are_readable
+        })?;
+        are_readable.then_some(()).ok_or_else(unreadable)?;
+    }
+    forgetting::make_room_for_tail(&mut journal, rows)?;
+    journal.commit_step(rows)
+}
+
+/// Puts them under the next prefix. Each run gets a branch to itself, where it holds up no other if it is garbled.
+fn keep_scraps(rows: &mut Rows, scraps: Vec<Row>) -> Result<()> {
+    let number = prefixes(rows)?.end;
+    for (place, (key, row)) in scraps.into_iter().enumerate() {
+        let (key, table) = (RowKey::from(&key[..]), |table| RowKey::new(number, table));
+        let old = |table| RowKey::new(key.journal_number(), table);
+        let is_in = |table| (old(table)..old(table).end()).contains(&key);
+        let moved = |to| table(to).join(key.after(&old(to)));
+        if is_in(Table::Segment) && decode(&row).is_some_and(|it: Segment| is_sound(&it.run)) {
+            rows.put_bytes(&table(Table::Segment).index(place).number(0), &row)?;
+        } else if is_in(Table::Beginning) && decode::<Beginning>(&row).is_some() {
+            rows.put_bytes(&moved(Table::Beginning), &row)?;
+        } else if is_in(Table::Statement) && decode::<Statement>(&row).is_some() {
+            rows.put_bytes(&moved(Table::Statement), &row)?;
+        }
+    }
+    Ok(())
+}
+
+/// From the first prefix of a journal that has any rows, to the last.
+fn prefixes(rows: &mut Rows) -> Result<Range<u64>> {
+    let (mut first, mut end, last) = (None, 1, RowKey::from(&[u8::MAX][..]));
+    while let Some((key, _)) = rows.first_bytes(&RowKey::journal(end), &last)? {
+        (first, end) = (first.or(Some(key.journal_number())), key.journal_number() + 1);
+    }
+    Ok(first.unwrap_or(end)..end)
 }

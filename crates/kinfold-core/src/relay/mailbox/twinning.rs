@@ -364,8 +364,9 @@ impl Mailbox {
             self.effects.is_urgent = true;
             self.effects.posts.push(needs);
         }
+        let chain = before.chain;
         self.follow_news((journal, rows), before, (relay, None), now)?;
-        if taken.has_stored_facts {
+        if taken.has_stored_facts || journal.root.chain > chain {
             self.take_back_tail((journal, rows), now)?;
         }
         Ok(match taken.has_missed {

@@ -239,6 +239,16 @@ impl Ledger {
     }
 }
 
+/// Call it when a mailbox has lost its notes. An object that is lost after all shows when it is next read.
+pub(in crate::relay) fn note_all_named(journal: &Journal, rows: &mut Rows) -> Result<()> {
+    let named = journal.objects(rows)?.into_iter();
+    let named = named.map(|(name, Usage { bytes, .. })| (name, Note { bytes, is_lost: false }));
+    Ledger::edit(journal, rows, |ledger, _| {
+        ledger.named.extend(named);
+        Ok(())
+    })
+}
+
 /// A clock that is set to before 1970 stands still at 0.
 fn is_stale(since_s: u64, now: Time) -> bool {
     now.wall_s == 0 || since_s.abs_diff(now.wall_s) > WRITING_S_MAX

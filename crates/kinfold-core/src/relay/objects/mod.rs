@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use self::copying::copy_objects;
 use self::haul::Haul;
 use self::ledger::Ledger;
+pub(super) use self::ledger::note_all_named;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
 pub(super) use self::refill::Refill;

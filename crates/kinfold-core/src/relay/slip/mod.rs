@@ -31,7 +31,7 @@ use self::lapse::Lapse;
 use super::absence::Placing;
 use super::bans::{BanNumber, BanOrder};
 use super::objects::Spot;
-use crate::ids::encode;
+use crate::ids::{decode, encode};
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Digest, Gap, Stamp};
 use crate::{Hash, Pass, Result};
@@ -212,6 +212,15 @@ impl Slip {
     pub fn drop_rows_beside(rows: &mut Rows) -> Result<()> {
         rows.delete_range(&RowKey::journal(0), &row())?;
         rows.delete_range(&row().end(), &RowKey::journal(1))
+    }
+
+    /// The same for a damaged mailbox. A twin must not take its gaps for filled by what is left.
+    pub fn salvage(rows: &mut Rows) -> Result<()> {
+        Self::drop_rows_beside(rows)?;
+        match rows.bytes(&row())?.and_then(|bytes| decode::<Self>(&bytes)) {
+            Some(slip) => slip.ahead_of_goods().save(rows),
+            None => rows.delete(&row()),
+        }
     }
 
     /// The part that must be merged before any goods that come with it. The rest says that the mailbox has been

@@ -4,6 +4,7 @@
 //! a change there first takes the whole leaf back into the head. The head's first layer starts with
 //! the list of leaves.
 
+mod salvaging;
 mod sealing;
 
 use bytes::Bytes;
@@ -12,7 +13,6 @@ use smallvec::SmallVec;
 
 use super::head::Head;
 use super::shelf::{Change, Shelf};
-use crate::store::blocks::readable;
 use crate::store::page::{malformed, put_bytes, put_number, take_entry, take_number};
 
 const LEAF_BYTES_FULL: usize = 128 << 10;
@@ -338,13 +338,7 @@ impl<S: Shelf> Store for OpenBin<S> {
         if self.is_changed {
             return Err(DiskError::Failed("a mailbox with changes cannot be salvaged".into()));
         }
-        let (mut lost, mut index) = (Vec::new(), 0);
-        while index < self.leaves.len() {
-            match readable(self.read_leaf(index, true))? {
-                Some(_) => index += 1,
-                None => lost.push(self.drop_leaf(index)),
-            }
-        }
+        let lost = Vec::from_iter(self.drop_bad_leaves()?.into_iter().map(|(_, keys)| keys));
         Ok((!lost.is_empty()).then_some(lost))
     }
 }

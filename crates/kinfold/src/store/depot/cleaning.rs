@@ -34,7 +34,6 @@ impl Shared {
         unless_full(self.evacuate(&emptied))?;
         let is_long =
             self.log.end() - saved.start > REPLAY_BYTES_MIN.max(REPLAY_SNAPSHOTS * saved.bytes);
-        saved.is_spoilt |= self.has_bad_leaf.swap(false, Relaxed);
         // Until the losses have been taken, the old file is all that tells of them.
         let is_spoilt = saved.is_spoilt && *self.losses.lock() == Losses::default();
         if is_long || is_spoilt || emptied.iter().any(|segment| segment.end() > saved.start) {

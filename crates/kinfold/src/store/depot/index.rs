@@ -43,6 +43,11 @@ pub(super) struct Piece {
     pub bytes: u32,
 }
 
+impl Piece {
+    /// Stands for one that is gone. No segment has it, so it reads as damaged.
+    pub const MISSING: Self = Self { at: 1 << 62, bytes: 0 };
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     pub name: Name,
@@ -144,6 +149,11 @@ impl Entry {
         (!name.0).then_some(Indexed { id: JournalId(name.1), digest })
     }
 
+    /// Whether it is a mailbox of a cell, whose relay salvages what damage has left.
+    pub fn is_salvaged(&self) -> bool {
+        self.digest.is_some()
+    }
+
     /// Its leaves and its layers.
     pub fn split(&self) -> (&[Piece], &[Piece]) {
         self.pieces.split_at(self.pieces.len() - usize::from(self.layers))
@@ -208,7 +218,7 @@ impl Header {
         }
     }
 
-    /// Applies a record that [fits](Self::fits), and whose pieces start at `at`.
+    /// Applies a record whose pieces start at `at`. Unless it [fits](Self::fits), its bin may get wrong or missing ones.
     pub fn apply(&self, shard: &mut Shard, mut at: u64) -> Outcome {
         let state = (xxh3_64_with_seed(&[], at) as u32).clamp(1, u32::MAX - 1);
         let place = |&bytes: &u32| {
@@ -224,6 +234,7 @@ impl Header {
         let (leaves, layers) = old.map_or((&[][..], &[][..]), Entry::split);
         let entry = match (&self.action, added.split_last()) {
             (Action::Commit(commit) | Action::Digested(commit, _), Some((layer, new_leaves))) => {
+                let or_missing = |piece: Option<&Piece>| piece.copied().unwrap_or(Piece::MISSING);
                 let mut new_leaves = new_leaves.iter();
                 let leaf = |old: &Option<u32>| {
                     old.map_or_else(|| new_leaves.next(), |old| leaves.get(old as usize))
@@ -231,10 +242,11 @@ impl Header {
                 let listed = commit
                     .leaves
                     .as_ref()
-                    .map(|it| Vec::from_iter(it.iter().filter_map(leaf).copied()));
-                let kept = &layers[..layers.len().min(commit.kept.into())];
-                let pieces = [listed.as_deref().unwrap_or(leaves), kept, &[*layer]].concat().into();
-                let (held_bytes, layers) = (commit.held_bytes, kept.len() as u8 + 1);
+                    .map(|it| Vec::from_iter(it.iter().map(leaf).map(or_missing)));
+                let leaves = listed.as_deref().unwrap_or(leaves).iter().copied();
+                let kept = (0..commit.kept.into()).map(|at: usize| or_missing(layers.get(at)));
+                let pieces = leaves.chain(kept).chain([*layer]).collect();
+                let (held_bytes, layers) = (commit.held_bytes, commit.kept.saturating_add(1));
                 Some(Entry { state, held_bytes, pieces, layers, digest: self.action.digest() })
             }
             (Action::Move(from), Some((new, _))) => old.cloned().map(|mut entry| {

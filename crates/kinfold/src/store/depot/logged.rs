@@ -42,7 +42,7 @@ impl Logged {
         OpenBin::open(Self::new(depot, bin, state), bin, held_bytes, &layers).ok()
     }
 
-    fn new(depot: Arc<Shared>, bin: Bin, state: u32) -> Self {
+    pub fn new(depot: Arc<Shared>, bin: Bin, state: u32) -> Self {
         Self { depot, bin, state, next_place: u32::MAX, asked: 0..0 }
     }
 }

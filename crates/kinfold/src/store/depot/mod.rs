@@ -30,6 +30,7 @@ mod logged;
 mod open_files;
 mod opening;
 mod purge;
+mod remains;
 mod replay;
 mod reserve;
 mod scrub;
@@ -46,7 +47,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use kinfold_core::layout::Partition;
-use kinfold_core::{Bin, Depot, DiskError, Indexed, JournalId, Losses, PeerKey, Stint, Store};
+use kinfold_core::{
+    Bin, Depot, DiskError, Indexed, JournalId, Losses, PeerKey, Remains, Stint, Store,
+};
 use parking_lot::Mutex;
 
 pub(crate) use self::bin::OpenBin;
@@ -92,9 +95,7 @@ struct Shared {
     purge: Mutex<Purge>,
     /// Whether the last cleaning has left work for the next.
     is_cleaning: AtomicBool,
-    stumps: scrub::Stumps,
-    /// Whether a leaf has failed to read since the last snapshot. A replay of its record would drop all later ones.
-    has_bad_leaf: AtomicBool,
+    suspects: scrub::Suspects,
 }
 
 impl FileDepot {
@@ -137,7 +138,7 @@ impl FileDepot {
         let (purge, (held_bytes, mailbox_count, is_cleaning)) =
             (Purge::open(&log.folder)?.into(), Default::default());
         let sums = Partition::all().map(|_| AtomicU64::default()).collect();
-        let Skipped { mut losses, is_any: has_skipped } = skipped;
+        let Skipped { mut losses, damaged, is_any: has_skipped } = skipped;
         let has_gone_back = losses.has_unnamed;
         losses.has_unnamed |= is_index_damaged;
         let shared = Shared {
@@ -150,8 +151,7 @@ impl FileDepot {
             losses: losses.into(),
             purge,
             is_cleaning,
-            stumps: Default::default(),
-            has_bad_leaf: false.into(),
+            suspects: damaged.into(),
         };
         let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
         saved.is_spoilt = lost > 0 || *shared.losses.lock() != Losses::default();
@@ -187,6 +187,10 @@ impl Depot for FileDepot {
 
     fn open_at_hand(&self, bin: Bin) -> Option<Box<dyn Store>> {
         Some(Box::new(Logged::open_at_hand(self.shared.clone(), bin)?))
+    }
+
+    fn salvage(&self, bin: Bin) -> Result<Remains, DiskError> {
+        remains::of(&self.shared, bin)
     }
 
     fn stint(&self) -> Stint {
@@ -285,13 +289,22 @@ impl Depot for FileDepot {
 }
 
 impl Shared {
-    /// Counts a shard's bins, and drops those that have lost part of their files. Returns how many those are.
+    /// Counts a shard's bins. Returns how many have lost part of their files, and drops those unless they are salvaged.
     fn take_stock(&self, shard: &mut Shard) -> usize {
         let is_there = |piece: &Piece| {
             self.log.find(piece.at).is_some_and(|it| piece.at + u64::from(piece.bytes) <= it.end())
         };
-        let lost = shard.extract_if(.., |_, entry| !entry.pieces.iter().all(is_there));
-        let lost = lost.map(|(name, _)| self.note_lost(name)).count();
+        let mut lost = 0;
+        shard.retain(|name, entry| {
+            let gone = entry.pieces.iter_mut().filter(|piece| !is_there(piece));
+            let gone = gone.map(|piece| *piece = Piece::MISSING).count();
+            if gone > 0 {
+                lost += 1;
+                self.note_lost(*name);
+                self.suspects.lock().insert(*name);
+            }
+            gone == 0 || (entry.is_salvaged() && gone < entry.pieces.len())
+        });
         self.mailbox_count.fetch_add(shard.keys().filter(|name| !name.0).count() as u64, Relaxed);
         for (name, entry) in &*shard {
             self.add_to_sum(*name, term(*name, Some(entry)));
@@ -322,7 +335,6 @@ impl Shared {
         let segment = self.log.find(piece.at);
         drop(shard);
         self.read(name, segment.as_ref(), piece)
-            .inspect_err(|_| self.has_bad_leaf.store(true, Relaxed))
     }
 
     fn read(

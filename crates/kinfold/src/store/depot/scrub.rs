@@ -17,31 +17,32 @@ const STEPS_MAX: u64 = 14 * 24 * 3600;
 /// A slow disk takes more steps, since the relay's other chores wait meanwhile.
 const STEP_TIME_FULL: Duration = Duration::from_millis(50);
 
-/// A **stump** stands for a leaf that cleaning could not read. No sound piece is as short, and it reads as damaged.
+/// A **stump** stands for a piece that cleaning could not read. No sound piece is as short, and it reads as damaged.
 const STUMP: [u8; 1] = [u8::MAX];
 
-/// The bins that have got a stump since the last step.
-pub(super) type Stumps = Mutex<BTreeSet<Name>>;
+/// The bins in which a start or a cleaning has met damage since the last step.
+pub(super) type Suspects = Mutex<BTreeSet<Name>>;
 
 /// A place in the index.
 pub(super) struct Scrub {
     /// The last bin that was begun, and those of its pieces that are left.
     last: Option<Name>,
     left: Vec<Piece>,
+    /// Those of a suspect, which come first.
+    urgent: Vec<(Name, Piece)>,
 }
 
 impl Scrub {
     /// It begins anywhere, or a relay that is often restarted would never get to the last bins.
     pub fn new() -> Self {
         let shard = getrandom::u32().unwrap_or(0) as u8;
-        Self { last: Some(Name(false, [shard; 32])), left: Vec::new() }
+        Self { last: Some(Name(false, [shard; 32])), left: Vec::new(), urgent: Vec::new() }
     }
 
     /// Returns the bins in which it has met damage.
     pub fn step(&mut self, depot: &Shared) -> Result<Vec<Bin>, DiskError> {
         let mut left_bytes = STEP_BYTES_MIN.max(depot.log.live_bytes() / STEPS_MAX);
-        let (start, mut damaged) = (Instant::now(), std::mem::take(&mut *depot.stumps.lock()));
-        damaged.retain(|name| depot.has(*name, |it| it.pieces.iter().any(is_stump)));
+        let (start, mut damaged) = (Instant::now(), BTreeSet::new());
         while left_bytes > 0 && start.elapsed() < STEP_TIME_FULL {
             let Some((name, piece)) = self.next(depot) else { break };
             left_bytes = left_bytes.saturating_sub(piece.bytes.max(BLOCK_BYTES as u32).into());
@@ -55,7 +56,10 @@ impl Scrub {
                     "part of the log is damaged, so twins refill its mailbox"
                 );
                 damaged.insert(name);
-                self.left.clear();
+                if self.last == Some(name) {
+                    self.left.clear();
+                }
+                self.urgent.clear();
             }
         }
         Ok(damaged.into_iter().map(Bin::from).collect())
@@ -63,6 +67,16 @@ impl Scrub {
 
     /// `None` once at the end of the index.
     fn next(&mut self, depot: &Shared) -> Option<(Name, Piece)> {
+        while self.urgent.is_empty()
+            && let Some(name) = { depot.suspects.lock().pop_first() }
+        {
+            let shard = depot.shards[name.shard()].lock();
+            self.urgent
+                .extend(shard.get(&name).iter().flat_map(|it| &it.pieces).map(|it| (name, *it)));
+        }
+        if let Some(urgent) = self.urgent.pop() {
+            return Some(urgent);
+        }
         while self.left.is_empty() {
             let mut after = self.last.map_or(Bound::Unbounded, Bound::Excluded);
             let mut shards = depot.shards[self.last.take().map_or(0, Name::shard)..].iter();
@@ -79,12 +93,12 @@ impl Scrub {
 impl Shared {
     /// Lets a piece go that cannot be read. Its bin goes too, unless a relay of a cell can salvage the rest.
     pub(super) fn give_up(&self, name: Name, piece: Piece) -> Result<(), DiskError> {
-        if !self.has(name, |it| it.digest.is_some() && it.split().0.contains(&piece)) {
+        if !self.has(name, |it| it.is_salvaged() && it.pieces.contains(&piece)) {
             return self.forget(name, Some(piece));
         }
         self.note_lost(name);
         self.record(name, Action::Move(piece.at), &[STUMP.into()])?;
-        self.stumps.lock().insert(name);
+        self.suspects.lock().insert(name);
         Ok(())
     }
 

@@ -149,7 +149,14 @@ impl Segments {
         segment.read(piece.at, piece.bytes as usize)
     }
 
-    /// The same, if that neither waits nor fails.
+    /// The same with zeros for what lies in bad sectors, and nothing if its segment has gone.
+    pub fn read_around_damage(&self, piece: Piece) -> Result<Vec<u8>, DiskError> {
+        self.write_gathered()?;
+        let read = |it: Arc<Segment>| it.read_around_damage(piece.at, piece.bytes as usize);
+        self.find(piece.at).map_or(Ok(Vec::new()), read)
+    }
+
+    /// The same as [`read`](Self::read), if that neither waits nor fails.
     pub fn read_at_hand(&self, piece: Piece) -> Option<Vec<u8>> {
         let segment = self.find(piece.at).filter(|_| !self.gathered.may_have(piece.at))?;
         cached::read(&*segment.file.at_hand()?, piece.at - segment.start, piece.bytes as usize)
@@ -302,7 +309,10 @@ impl Segment {
 
     /// All bytes from position `at`, with zeros for those in bad sectors.
     pub fn read_to_end(&self, at: u64) -> Result<Vec<u8>, DiskError> {
-        let bytes = (self.end() - at) as usize;
+        self.read_around_damage(at, (self.end() - at) as usize)
+    }
+
+    fn read_around_damage(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
         self.sectors.read_around_damage(&*self.file.get()?, &self.file.path, bytes, at - self.start)
     }
 }

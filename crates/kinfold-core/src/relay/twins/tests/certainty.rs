@@ -1,6 +1,7 @@
 //! Old, empty and damaged disks (rule 7).
 
 use super::*;
+use crate::relay::Bin;
 use crate::wire::{Had, Stamp, Witness};
 
 /// Long enough for a twin that is away to be given up on.
@@ -40,8 +41,19 @@ impl Trio {
         self.is_doubted(phone)
     }
 
-    /// As when a read of the mailbox fails its checksum.
+    /// All of the mailbox rots, and a read meets that.
     pub(super) fn damage(&mut self, site: Site, people: &People) {
+        let (disk, prefix) =
+            (&self.disks[site.index()], StoreDepot::prefix(Bin::Mailbox(people.id)));
+        for (place, _) in (0..).zip(disk.snapshot().rows()).filter(|it| it.1.0.starts_with(&prefix))
+        {
+            disk.rot(place);
+        }
+        self.fail_read(site, people);
+    }
+
+    /// As when a read of the mailbox fails its checksum.
+    pub(super) fn fail_read(&mut self, site: Site, people: &People) {
         let now = self.now();
         let read = |_: &mut _, _: &mut _| Err::<(), _>(crate::rows::missing());
         assert_eq!(self.relay(site).mailboxes().look_into(people.id, now, read), Ok(None));

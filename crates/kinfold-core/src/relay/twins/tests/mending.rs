@@ -4,8 +4,9 @@ use super::certainty::OUT_MS;
 use super::*;
 use crate::journal::Journal;
 use crate::layout::{Move, Partition, Partitions, Stage};
-use crate::relay::Bin;
-use crate::rows::{RowKey, Table};
+use crate::relay::mailbox::{Replica, rebuild};
+use crate::relay::{BanOrder, Bin, Remains, forgetting};
+use crate::rows::{RowKey, Rows, Table};
 
 impl Trio {
     /// Has the journal's partition be at that stage of a move to a second cell, which never starts.
@@ -99,7 +100,7 @@ fn a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it() {
         for (site, save) in [A, B].into_iter().zip(rotten) {
             let row = RowKey::new(1, Table::Segment).index(0).number(heads[save].seq);
             trio.rot(site, &[StoreDepot::prefix(Bin::Mailbox(people.id)), row.into()].concat());
-            trio.damage(site, &people);
+            trio.fail_read(site, &people);
         }
         (!is_c_away).then(|| trio.rejoin(C));
         trio.run(4 * OUT_MS);
@@ -114,19 +115,91 @@ fn a_save_outlasts_damage_to_other_rows_on_both_relays_that_have_it() {
     }
 }
 
-/// A small mailbox is all in the layers of its head, of which each is a change to those before.
-#[test]
-#[should_panic = "the save is gone"]
-fn known_issue_a_save_outlasts_damage_to_the_summary_on_both_relays_that_have_it() {
-    let people = People::new(1);
-    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+/// The goods of a second epoch and a save in it, which A and B confirm while C is away.
+fn later_save(trio: &mut Trio, people: &People) -> Head {
+    let (goods, _) = agreement(people, &people.genesis.begin().unwrap(), Change::Rotate);
+    let (run, head) = save(people, 0, None, 1);
     trio.isolate(C);
-    assert!(trio.upload(A, &people, [goods]));
-    for site in [A, B] {
-        let row = Journal::root_key(people.id);
-        trio.rot(site, &[StoreDepot::prefix(Bin::Mailbox(people.id)), row.into()].concat());
-        trio.damage(site, &people);
+    assert!(trio.upload(A, people, goods.into_iter().chain([run])));
+    head
+}
+
+fn epoch_at(trio: &mut Trio, site: Site, people: &People) -> Option<u64> {
+    let (now, relay) = (trio.now(), trio.relay(site).mailboxes());
+    relay.look_into(people.id, now, |_, it| Ok(it.journal.epoch.number)).unwrap()
+}
+
+#[test]
+fn a_save_outlasts_damage_to_any_other_row_on_both_relays_that_have_it() {
+    let people = People::new(1);
+    let prefix = StoreDepot::prefix(Bin::Mailbox(people.id));
+    let is_kept = |key: &[u8]| {
+        let commit = Vec::from(RowKey::new(1, Table::Beginning).number(1));
+        Bin::Mailbox(people.id).log_of(key).is_some() || key == commit
+    };
+    let mut trio = Trio::with(&people);
+    later_save(&mut trio, &people);
+    let disk = trio.disks[0].snapshot();
+    let keys = disk.rows().filter_map(|row| row.0.strip_prefix(&prefix[..]));
+    let keys = Vec::from_iter(keys.filter(|key| !is_kept(key)));
+    // Each by itself, then all of them, and then none though a read fails.
+    for rotten in keys.chunks(1).chain([&keys[..], &[]]) {
+        let mut trio = Trio::with(&people);
+        let head = later_save(&mut trio, &people);
+        for site in [A, B] {
+            let disk = &trio.disks[site.index()];
+            let is_rotten = |key: &[u8]| rotten.iter().any(|it| key == [&prefix, *it].concat());
+            for (place, _) in (0..).zip(disk.snapshot().rows()).filter(|it| is_rotten(it.1.0)) {
+                disk.rot(place);
+            }
+            trio.fail_read(site, &people);
+            let now = trio.now();
+            trio.relay(site).mailboxes().sync(now).unwrap();
+        }
+        [A, B].into_iter().for_each(|site| trio.restart(site));
+        trio.run(2 * OUT_MS);
+        assert_eq!(trio.synced_copies(&people, head), 3, "{rotten:?}");
+        assert_eq!(epoch_at(&mut trio, C, &people), Some(1), "{rotten:?}");
+        assert!(trio.doubts(A, &people), "nothing shows that this was all");
     }
-    trio.run(2 * OUT_MS);
-    assert!(trio.synced_copies(&people, head) > 0, "the save is gone");
+}
+
+#[test]
+fn a_ban_drops_what_is_left_of_a_mailbox_without_its_genesis() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    trio.isolate(A);
+    let genesis = RowKey::new(1, Table::Beginning).number(0).into();
+    trio.rot(A, &[StoreDepot::prefix(Bin::Mailbox(people.id)), genesis].concat());
+    trio.fail_read(A, &people);
+    let (now, relay) = (trio.now(), trio.relay(A).mailboxes());
+    let tails = relay.look_into(people.id, now, |mailbox, Replica { journal, rows, .. }| {
+        let (before, order) = (journal.tails().count(), BanOrder { is_banned: true, given_ms: 1 });
+        mailbox.set_banned((journal, rows), (relay, now), order)?;
+        Ok((before, rows.first_bytes(&RowKey::journal(1), &RowKey::journal(9))?.is_some()))
+    });
+    assert_eq!(tails, Ok(Some((1, false))));
+}
+
+#[test]
+fn a_garbled_scrap_costs_only_itself_and_what_follows_from_it() {
+    let (people, mut trio) = (People::new(1), Trio::new());
+    let (bin, saves) = (Bin::Mailbox(people.id), [0, 1].map(|it| save(&people, it, None, 1)));
+    let all = saves.each_ref().map(|it| it.1);
+    trio.found(&people);
+    assert!(trio.upload(A, &people, saves.map(|it| it.0)));
+    let mut rows = trio.relay(A).mailboxes().depot.open(bin).unwrap();
+    let mut sound = rows.scan(&[], &[u8::MAX], 99).unwrap();
+    sound.retain(|(key, _)| bin.is_signed(key));
+    let first = sound.iter().position(|(key, _)| bin.log_of(key).is_some()).unwrap();
+    for at in 0..sound[first].1.len() {
+        let (mut scraps, disk) = (sound.clone(), MemoryDisk::default());
+        scraps[first].1[at] ^= 1;
+        rebuild(people.id, Remains { rows: disk.store(), scraps }).unwrap();
+        let rows = &mut Rows::new(disk.store());
+        let mut journal = Journal::load(rows, people.id).unwrap();
+        forgetting::take_back_tail(&mut journal, rows).unwrap();
+        let tips = journal.tips();
+        assert!(tips.contains(&all[1]) && tips.iter().all(|it| all.contains(it)), "{at}");
+    }
 }
