@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
-use kinfold_core::JournalId;
 use kinfold_core::backup::{Entry, Reply, Request, Source, Tally};
 use kinfold_core::limits::{
     BACKUP_BATCH_BYTES_FULL, BACKUP_MAILBOXES_MAX, BACKUP_PUSH_RECORDS_MAX,
 };
+use kinfold_core::{Cell, JournalId};
 use tokio::sync::watch;
 
 use super::Operator;
@@ -34,7 +34,7 @@ pub struct Giver {
 }
 
 impl Operator {
-    /// Follows the relays' layout, and refuses `what` if its `bytes` cannot fit.
+    /// Follows the relays' layout, and refuses `what` if its `bytes` cannot fit, or a cell is full.
     pub(super) async fn check_room(&mut self, what: &str, bytes: u64) -> Result<()> {
         let reports = self.status().await;
         self.follow(&reports);
@@ -50,7 +50,19 @@ impl Operator {
                  `total_bytes_max`, or add a cell"
             )));
         }
-        Ok(())
+        // Its relays would refuse the first batch, when all wakes have been put out of date already.
+        let is_full = |cell: &Cell| {
+            let own = reports.iter().filter(|it| it.cell == Some(*cell));
+            let own = own.filter_map(|it| it.status.as_ref());
+            let short = own.clone().filter(|it| it.cell.as_ref().is_some_and(|it| it.is_short));
+            short.count() >= 2 || own.clone().any(|it| it.held_bytes >= it.held_bytes_max)
+        };
+        match self.layout.busy_cells().into_iter().find(is_full).filter(|_| bytes > 0) {
+            Some(cell) => Err(Error::Refused(format!(
+                "cell {cell} has no room for {what}: raise `total_bytes_max`, free its disks, or add a cell"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// It needs the key that signs layouts.
