@@ -25,7 +25,7 @@ The rule opens gaps and closes none, so it allows no step. A stolen device could
 
 ## What it does not do
 
-- A phone that is killed before its next write has forgotten its last upload's confirmation.
+- A guardian that is killed before its next write has forgotten what it was last shown. A device [later came to write](bugs/killed-device-forgets-its-upload.md) as its wake ends.
 - A loss of statements alone is left to the stamps. So is any loss in a mailbox that has once let go of facts for want of room.
 - If another member gives the facts back first without knowing, nobody notices.
 - Relays of 0.9.0 skip the message.

@@ -143,9 +143,10 @@ impl Node {
             }
         }
         self.net.write_frames(&mut self.env);
-        let waits = self.env.rows.dirty < Dirty::Yes
-            && !self.env.vault.is_changed()
-            && !self.net.is_wake_over(&self.env);
+        let is_wake_over = self.net.is_wake_over(&self.env);
+        is_wake_over.then(|| self.save_had()).transpose()?;
+        let waits =
+            self.env.rows.dirty < Dirty::Yes && !self.env.vault.is_changed() && !is_wake_over;
         if commit || !waits {
             self.bind_brought_view()?;
             self.commit()?;
@@ -185,14 +186,22 @@ impl Node {
 
     fn make_durable(&mut self) -> Result<()> {
         self.seal_own()?;
-        if let Some(id) = self.env.own_journal().filter(|id| self.net.has_unsaved_had(*id))
-            && self.env.check_not_moving().is_ok()
-        {
-            self.env.rows.dirty = Dirty::Yes;
-            self.with(id, |_, _| Ok(()))?;
-        }
+        self.save_had()?;
         self.bind_brought_view()?;
         self.commit()
+    }
+
+    /// Has the next commit note which pending saves the mailboxes have had. Call it before the process may end.
+    /// That is not worth a commit that may fail for want of room.
+    fn save_had(&mut self) -> Result<()> {
+        let id = self.env.own_journal().filter(|id| self.net.has_unsaved_had(*id));
+        let Some(id) = id.filter(|_| self.env.check_not_moving().is_ok()) else { return Ok(()) };
+        self.with(id, |node, journal| {
+            if !node.net.has_no_room(&node.env, journal) {
+                node.env.rows.dirty = Dirty::Yes;
+            }
+            Ok(())
+        })
     }
 
     /// The monotonic time at which to flush again.

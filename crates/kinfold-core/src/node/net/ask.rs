@@ -360,7 +360,7 @@ impl Net {
 
     /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
     /// for, what closings name or a base, that includes the reserve (R16).
-    pub(super) fn has_no_room(&self, env: &Env, journal: &Journal) -> bool {
+    pub(in crate::node) fn has_no_room(&self, env: &Env, journal: &Journal) -> bool {
         let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
         let terms = quota.fact_terms(journal, &env.rows);
         let room_bytes = match may_use_reserve(env, journal) {

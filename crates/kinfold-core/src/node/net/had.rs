@@ -1,7 +1,8 @@
 //! What each mailbox has shown or confirmed to this phone. One that lacks it later has gone back.
 //!
 //! A stamp cannot show that if the mailbox has counted as far again, and a cell's stamps count nothing.
-//! Like a stamp, a [`Had`] waits for a commit that something else needs. An older one proves less, but nothing false.
+//! Like a stamp, a [`Had`] waits for a commit that something else needs, but a device's only until its wake ends.
+//! An older one proves less, but nothing false.
 
 use std::collections::BTreeMap;
 

@@ -194,10 +194,8 @@ fn so_does_a_device_that_was_closed_after_its_upload() {
     });
 }
 
-/// What a mailbox has confirmed waits in memory for the phone's next write.
 #[test]
-#[should_panic = "put back: true"]
-fn known_issue_a_device_that_was_killed_after_its_upload_notices_a_mailbox_that_has_lost_that() {
+fn so_does_one_that_was_killed_after_its_upload() {
     assert_notices(SECOND, |world| {
         world.put(SECOND, "other", b"pending");
         assert_eq!(sync(world, SECOND), []);
@@ -237,8 +235,9 @@ fn a_new_version_costs_no_write() {
     world.put(OWNER, "note", b"new");
     let before = world.counters(OWNER).store_commits;
     assert_eq!(sync(&mut world, OWNER), []);
+    assert_eq!(world.counters(OWNER).store_commits, before + 1, "it notes its upload");
     assert_eq!(sync(&mut world, OWNER), []);
-    assert_eq!(world.counters(OWNER).store_commits, before);
+    assert_eq!(world.counters(OWNER).store_commits, before + 1);
 }
 
 /// A stolen device that brings false stamps, or a bad relay, can do the same and no more.
