@@ -17,8 +17,12 @@ struct Service {
 
 impl Service {
     fn new() -> Self {
+        Self::with_wait(0)
+    }
+
+    fn with_wait(wait_s: u64) -> Self {
         let mut world = unfounded_with(2);
-        world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+        world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, wait_s);
         world.only(&ROSTER);
         let from = world.layout().unwrap().cell_of(&world.journal.0);
         Self { world, from, to: 1 - from }
@@ -81,6 +85,34 @@ fn a_move_takes_a_pending_save_along_and_the_former_cell_drops_it() {
         });
         assert_eq!([it.mailboxes(cell), it.mailboxes(1 - cell)], [[1; 3], [0; 3]]);
         assert_eq!(it.world.unequal_twins(Compared::All), None);
+    }
+}
+
+#[test]
+fn a_recoverys_wait_skips_an_outage_of_the_cell_that_had_the_journal_between_two_looks() {
+    for has_moved in [false, true] {
+        let mut it = Service::with_wait(3600);
+        it.world.only(&[]);
+        it.world.recover(SPARE[0], &[2]);
+        it.world.only(&[2]);
+        it.world.run_for(10_000);
+        it.world.only(&[]);
+        let others = [0, 1, 2].map(|site| it.relay(it.to, site));
+        let move_to = |it: &mut Service, cell| {
+            it.move_to(if has_moved { cell } else { it.from });
+            it.finish();
+        };
+        let (from, to) = (it.from, it.to);
+        move_to(&mut it, to);
+        others.into_iter().for_each(|relay| it.world.set_online(relay, false));
+        it.world.run_for(7_200_000);
+        others.into_iter().for_each(|relay| it.world.set_online(relay, true));
+        it.world.run_for(10_000);
+        move_to(&mut it, from);
+        it.world.only(&[2]);
+        it.world.run_for(10_000);
+        let answer = it.world.call(2, Node::questions).unwrap().remove(0).answer;
+        assert_eq!(answer == Answer::Approved, !has_moved, "{answer:?}");
     }
 }
 

@@ -32,9 +32,11 @@ impl Mailboxes {
         spells
     }
 
-    /// It changes whenever the relay has started, stood still or been cut off.
+    /// It changes whenever the relay has started, stood still or been cut off. So it does when partitions arrive, which
+    /// may have been its own before, and out of reach since.
     pub(super) fn spell(&self, twins: &Twins, now: Time) -> Spell {
         let (stint, returns) = (self.depot.stint(), twins.returns.load(Relaxed));
-        Hash::of("kinfold 1 spell", &(stint, self.resumptions(now), returns)).short()
+        let all = (stint, self.resumptions(now), returns, twins.standing().arrived);
+        Hash::of("kinfold 1 spell", &all).short()
     }
 }

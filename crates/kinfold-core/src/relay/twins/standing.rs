@@ -22,6 +22,8 @@ pub(super) struct Standing {
     pub doubts_before: Tick,
     /// By site: the last of which that twin has told.
     pub spells: [Option<Spell>; Site::ALL.len()],
+    /// The number of the last move whose partitions have arrived.
+    pub arrived: Option<u64>,
     /// The lower of the twins'.
     pub revision: Option<Revision>,
 }
@@ -76,6 +78,7 @@ impl State {
             run: self.disk.run,
             doubts_before: self.restarted_at.max(self.awaited_at),
             spells: Site::ALL.map(|site| self.twins.get(&site)?.spells.theirs),
+            arrived: self.moves.arrived,
             revision: self.twins.values().map(|twin| twin.revision).min().flatten(),
         }
     }
