@@ -186,6 +186,9 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A service of the first release with cells is upgraded one relay at a time](revisions-between-relays.md)
 - [A depot notes how far its log is synced](the-synced-end.md)
 - [A write-off covers whole partitions](write-offs-of-partitions.md)
+- [A relay of a cell keeps whatever is signed](keeping-what-is-signed.md)
+- [Twins remember how far each disk has come](milestones.md)
+- [Suspected losses in cells and moves](leads-on-cells-and-moves.md)
 
 ## Cost and scale
 

@@ -11,7 +11,7 @@ That one then works with neither twin for 2 s, and each further refusal renews t
 
 **Cost.** A relay that is back within 5 s of a crash that closed no connection waits up to 7 s for its twins.
 
-**Left.** Two machines of which each reaches only another twin, or which the twins dial under one name. Nobody then meets both at once (`known_issue_a_save_is_missed_though_two_machines_with_one_key_each_reach_one_twin`).
-A cure to try: the second machine became sure with both twins, so each has seen it take the first one's place. A run that returns after that could be made unsure, and take a new number.
+**Later.** A machine that came back after another had become sure in its place went unnoticed, since nobody met both at once. [Milestones](../milestones.md) now stop it (`a_machine_confirms_nothing_once_another_with_its_key_has_become_sure`).
+That page also shows what no rule can notice.
 
 **Test.** `twins_keep_to_one_of_two_machines_with_the_same_key`.

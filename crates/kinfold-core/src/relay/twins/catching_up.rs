@@ -45,6 +45,8 @@ pub(super) struct Tour {
     due: Vec<JournalId>,
     awaited: BTreeSet<JournalId>,
     pub pulled: u64,
+    /// Whether this relay's disk had changed since the last one began.
+    follows_change: bool,
 }
 
 /// How a pull has ended.
@@ -97,10 +99,10 @@ impl Twin {
     pub(super) fn begin_tour(&mut self, number: u64) {
         let it = &mut self.catching_up;
         let (source, spans, due, awaited, pulled) = Default::default();
-        it.tour =
-            Some(Tour { number, source, asked: Some(Span::ALL), spans, due, awaited, pulled });
-        it.is_asked_for = false;
         let has_changed = std::mem::take(&mut it.has_changed);
+        let (asked, follows_change) = (Some(Span::ALL), has_changed);
+        it.tour = Some(Tour { number, source, asked, spans, due, awaited, pulled, follows_change });
+        it.is_asked_for = false;
         self.send(
             TwinLane::Bulk,
             &TwinMessage::Look { tour: number, span: Span::ALL, has_changed },
@@ -283,6 +285,11 @@ impl TwinLink {
                 state.disk.become_sure();
                 self.relay.review_twins(twins, state, now);
                 self.relay.answer_doubted_again();
+            }
+            if state.disk.certainty == Certainty::Sure
+                && (own < Certainty::Sure || tour.follows_change)
+            {
+                state.pass_milestone();
             }
             (own.min(source) == Certainty::Sure).then_some(tour.number)
         })?

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::milestones::Milestones;
 use super::new_disks::WriteOff;
 use super::standing::Standing;
 use super::wire::Origin;
@@ -41,6 +42,7 @@ pub(super) struct Disk {
     pub damaged: BTreeMap<JournalId, Damage>,
     pub write_off: Option<WriteOff>,
     founding: Founding,
+    pub milestones: Milestones,
     /// The run of the process, as of the last look. It changes when the machine may have been resumed from a snapshot.
     pub run: Option<u64>,
 }
@@ -75,6 +77,8 @@ pub(super) struct Note {
     founding: Founding,
     /// The number of the last move whose partitions have arrived.
     arrived: Option<u64>,
+    #[serde(deserialize_with = "Milestones::read_if_any")]
+    pub milestones: Milestones,
 }
 
 /// A question whose round has ended.
@@ -103,7 +107,8 @@ impl Disk {
     pub fn new(note: Option<&Note>) -> Self {
         let Some(note) = note else { return Self::default() };
         let damaged = note.damaged.iter().map(|id| (*id, Damage::default())).collect();
-        Self { certainty: Certainty::Unsure, damaged, founding: note.founding, ..Self::default() }
+        let Note { founding, milestones, .. } = *note;
+        Self { certainty: Certainty::Unsure, damaged, founding, milestones, ..Self::default() }
     }
 
     pub fn certainty_of(&self, id: JournalId) -> Certainty {
@@ -136,6 +141,7 @@ impl Disk {
             damaged,
             founding: self.founding,
             arrived,
+            milestones: self.milestones,
         })
     }
 }
@@ -183,7 +189,7 @@ impl State {
     }
 
     /// Does as a relay that has just started with at most this `certainty`.
-    fn start_again(&mut self, certainty: Certainty, at: Tick) {
+    pub(super) fn start_again(&mut self, certainty: Certainty, at: Tick) {
         (self.restarted_at, self.disk.write_off) = (at, None);
         self.disk.certainty = self.disk.certainty.min(certainty);
         if certainty == Certainty::New {
@@ -191,9 +197,13 @@ impl State {
             self.moves.note_loss(None);
         }
         self.rounds.fail_all();
+        self.twins.values_mut().for_each(|twin| twin.catching_up = Default::default());
+        self.end_links(TwinEnd::Unsure);
+    }
+
+    pub(super) fn end_links(&mut self, end: TwinEnd) {
         for twin in self.twins.values_mut() {
-            twin.catching_up = Default::default();
-            TwinLane::ALL.into_iter().for_each(|lane| twin.end_link(lane, TwinEnd::Unsure));
+            TwinLane::ALL.into_iter().for_each(|lane| twin.end_link(lane, end));
         }
     }
 }
@@ -321,7 +331,11 @@ impl Mailboxes {
         drop(state);
         let saved = twins.depot.set_own_note(note.as_ref().map(encode).as_deref());
         self.commits.watch(saved.map_err(Into::into))?;
-        twins.state().saved_note = note;
+        let (mut state, of) =
+            (twins.state(), |note: &Option<Note>| Some(note.as_ref()?.milestones));
+        if of(&note) != of(&std::mem::replace(&mut state.saved_note, note.clone())) {
+            state.tell_of_milestones();
+        }
         Ok(())
     }
 }

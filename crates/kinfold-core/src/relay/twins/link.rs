@@ -64,6 +64,9 @@ pub enum TwinEnd {
     /// This relay has found its disk to be new or has stood still, and must meet its twins anew.
     #[error("this relay is no longer sure of its disk")]
     Unsure,
+    /// While this relay was away, another with its key has become sure.
+    #[error("another machine has run with this relay's `own.key`: stop that, and restart this one")]
+    Supplanted,
 }
 
 /// The frames that wait for one link.
@@ -230,6 +233,10 @@ impl TwinLink {
             && self.relay.sync_ms(now) >= CELL_WAIT_MS;
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
+        if state.heard.is_supplanted {
+            return Err(TwinEnd::Supplanted);
+        }
+        let recollection = state.recollection_for(self.site);
         let Membership { layout, cell, site } = twins.membership();
         let hello =
             Hello { version: VERSION, layout: layout.number(), cell, site, lane: self.lane };
@@ -251,6 +258,9 @@ impl TwinLink {
             self.relay.urge_round();
         }
         twin.send(self.lane, &hello);
+        if self.peer == Peer::Twin(self.site) && revision >= Revision::SECOND {
+            twin.send(self.lane, &recollection);
+        }
         Ok(())
     }
 
@@ -281,6 +291,9 @@ impl TwinLink {
             (TwinMessage::Spread { round }, TwinLane::Rounds) => self.on_spread(round),
             (TwinMessage::Spell(spell), TwinLane::Rounds) => {
                 self.with_twin(|twin| twin.spells.theirs = Some(spell));
+            }
+            (TwinMessage::Recalls(it), _) if self.peer == Peer::Twin(self.site) => {
+                self.on_recalls(it)
             }
             (TwinMessage::Want(want), _) => self.on_want(want, now)?,
             (TwinMessage::Page { id, pull, goods, end }, _) => {

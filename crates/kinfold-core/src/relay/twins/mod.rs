@@ -9,6 +9,7 @@
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
 //! | `spells.rs` | For how long each of the three has been in reach |
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
+//! | `milestones.rs` | Noticing disks that have gone back, and a machine that has taken this one's place |
 //! | `new_disks.rs` | How a disk stops being new if a twin restarts before it is filled |
 //! | `write_offs.rs` | The gaps of whole partitions, which that leaves |
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
@@ -37,6 +38,7 @@ mod layouts;
 mod link;
 mod loans;
 mod memory;
+mod milestones;
 mod moves;
 mod new_disks;
 mod objects;
@@ -139,6 +141,7 @@ struct State {
     /// The generations of the disks that it has met in this run, the latest last.
     met: Vec<u64>,
     saved_note: Option<certainty::Note>,
+    heard: milestones::Heard,
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
     restarted_at: Tick,
     evicted_at: Tick,

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::fills::Filler;
+use super::milestones::Recollection;
 use super::spans::{Contents, Span};
 use super::{Certainty, Site, TwinLane};
 use crate::journal::{Away, Holding, ObjectName};
@@ -91,6 +92,8 @@ pub(super) enum TwinMessage<'a> {
     Spread {
         round: u64,
     },
+    /// Since the second revision. It follows each greeting between twins, and comes again whenever it changes.
+    Recalls(Recollection),
 }
 
 /// The bodies that the sender has lost with some objects.

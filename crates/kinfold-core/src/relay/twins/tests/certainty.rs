@@ -64,31 +64,52 @@ fn is_missed(message: &Message) -> bool {
     matches!(message, Message::Missed)
 }
 
+/// Has `other` and the machine in site A change places. The one that is then in use reaches only `twin`.
+fn swap(trio: &mut Trio, other: &mut Option<RelayNode>, twin: Site) {
+    [A, C].into_iter().for_each(|site| trio.isolate(site));
+    trio.phones.iter_mut().for_each(|line| line.is_closed = true);
+    std::mem::swap(&mut trio.relays[0], other);
+    trio.link(A, twin);
+    trio.run(MOMENT_MS);
+}
+
+/// Whether B confirms a save with the `other` machine, and C answers without it with the one that is in use.
+fn is_save_missed(trio: &mut Trio, mut other: Option<RelayNode>, people: &People) -> bool {
+    let (goods, head) = save(people, 0, None, 1);
+    swap(trio, &mut other, B);
+    trio.run(OUT_MS);
+    let is_confirmed = trio.upload(B, people, [goods]);
+    swap(trio, &mut other, C);
+    let phone = trio.fetch(C, people);
+    assert!(trio.is_answered(phone) && !trio.is_doubted(phone));
+    is_confirmed && !trio.was_shown(phone, people, head)
+}
+
 /// No twin meets both at once, and the first is still sure when it returns.
+#[test]
+fn a_machine_confirms_nothing_once_another_with_its_key_has_become_sure() {
+    for is_copy in [false, true] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        trio.isolate(A);
+        let first = trio.relays[0].take();
+        trio.disks[0] =
+            if is_copy { trio.disks[0].snapshot().to_disk() } else { Default::default() };
+        trio.start(A);
+        trio.run(OUT_MS);
+        assert_eq!(trio.certainties(), [Sure; 3]);
+        assert!(!is_save_missed(&mut trio, first, &people));
+    }
+}
+
+/// B sees just what it would if A had got an empty disk and C had died. C sees just what it would if B had died.
 #[test]
 #[should_panic = "C has answered without it"]
 fn known_issue_a_save_is_missed_though_two_machines_with_one_key_each_reach_one_twin() {
     let people = People::new(1);
-    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
-    trio.isolate(A);
-    let mut other = trio.relays[0].take();
-    trio.disks[0] = MemoryDisk::default();
-    trio.start(A);
-    trio.run(OUT_MS);
-    assert_eq!(trio.certainties(), [Sure; 3]);
-    let mut swap = |trio: &mut Trio, twin| {
-        [A, C].into_iter().for_each(|site| trio.isolate(site));
-        trio.phones.iter_mut().for_each(|line| line.is_closed = true);
-        std::mem::swap(&mut trio.relays[0], &mut other);
-        trio.link(A, twin);
-        trio.run(MOMENT_MS);
-    };
-    swap(&mut trio, B);
-    assert!(trio.upload(B, &people, [goods]));
-    swap(&mut trio, C);
-    let phone = trio.fetch(C, &people);
-    let is_right = trio.was_shown(phone, &people, head) || trio.is_doubted(phone);
-    assert!(is_right || !trio.is_answered(phone), "C has answered without it");
+    let mut trio = Trio::with(&people);
+    let second = Some(trio.open(A, &MemoryDisk::default()));
+    assert!(!is_save_missed(&mut trio, second, &people), "C has answered without it");
 }
 
 #[test]
@@ -397,7 +418,34 @@ fn a_crash_does_not_make_a_relay_forget_that_it_has_dropped_a_damaged_mailbox() 
     assert!(trio.is_doubted(phone) || trio.was_shown(phone, &people, head));
 }
 
-/// All three disks are then as they would be had that save never come. Only a phone can know better.
+#[test]
+fn a_twin_that_was_away_notices_two_disks_from_before_it_left() {
+    for (old_sites, has_restarted) in [(&[A, B][..], false), (&[A, B], true), (&[A], true)] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        let old = trio.disks.each_ref().map(MemoryDisk::snapshot);
+        for device in [1, 2] {
+            assert!(trio.upload(A, &people, [save(&people, device, None, 1).0]));
+            for _ in 0..61 {
+                trio.now_ms += 1_000;
+                trio.run(10);
+            }
+        }
+        let head = trio.save_that_only_b_has(&people);
+        trio.kill(B);
+        has_restarted.then(|| trio.restart(C));
+        old_sites.iter().for_each(|it| trio.disks[it.index()].restore_data(&old[it.index()]));
+        [A, B].into_iter().for_each(|site| trio.start(site));
+        trio.run(MOMENT_MS);
+        [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| trio.link(one, other));
+        trio.run(2 * OUT_MS);
+        assert_eq!(trio.certainties(), [Sure; 3]);
+        let is_lost = old_sites.len() > 1;
+        assert_eq!((trio.doubts(C, &people), trio.holds(C, &people, head)), (is_lost, !is_lost));
+    }
+}
+
+/// All three disks are then as they would be had that save never come. So is all that C remembers. Only a phone can know better.
 #[test]
 #[should_panic = "it has gone unnoticed"]
 fn known_issue_a_save_is_missed_though_both_disks_that_had_it_come_back_old() {

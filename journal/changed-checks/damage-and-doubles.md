@@ -1,0 +1,9 @@
+# Damaged mailboxes, two machines with one key, and a device's last upload
+
+| Check | Was | Is |
+| --- | --- | --- |
+| The helper `Trio::damage` | It made a read fail with no bad row, which dropped the mailbox. | Every row of the mailbox rots first, so its users still lose all of it. Their assertions are unchanged. `fail_read` is the old helper. |
+| `known_issue_a_save_outlasts_damage_to_the_summary_on_both_relays_that_have_it` | It expected the loss. | `a_save_outlasts_damage_to_any_other_row_on_both_relays_that_have_it` rots each other row, all of them, and none though a read fails. The save must reach all three disks. |
+| `known_issue_a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_a_start_meets_it_first` | It expected the loss. | It passes, with rows that have the keys of runs, and also checks the report and a second start. |
+| `known_issue_a_save_is_missed_though_two_machines_with_one_key_each_reach_one_twin` | A machine that had been replaced came back, and had to confirm a save. | That story is `a_machine_confirms_nothing_once_another_with_its_key_has_become_sure`, in which the save may be refused but never missed. The expected failure has the story that [cannot be mended](../milestones.md). |
+| `a_new_version_costs_no_write` | Two wakes after a save wrote nothing. | The first writes [exactly once](../bugs/killed-device-forgets-its-upload.md), and the second nothing. |
