@@ -27,6 +27,16 @@ struct Taken {
     due_ms: u64,
 }
 
+/// What the third relay could do with a round.
+#[derive(Clone, Copy, PartialEq)]
+enum Third {
+    Ready,
+    /// It would only get more work. So the offers wait until it is ready.
+    Slow,
+    /// It is away or behind, and will find the goods on a tour.
+    Tours,
+}
+
 impl Taken {
     fn is_spread(&self, spread: u64) -> bool {
         self.round.is_some_and(|round| round <= spread)
@@ -61,7 +71,8 @@ impl State {
         id: JournalId,
         now: Time,
     ) {
-        if !self.has_ready_third(site) {
+        let third = self.third(site);
+        if third == Third::Tours {
             return;
         }
         let Some(twin) = self.twins.get_mut(&site) else { return };
@@ -69,9 +80,12 @@ impl State {
         if taken.is_spread(twin.unspread.spread) {
             return;
         }
-        if twin.report.certainty == Certainty::Sure && !twin.report.has_sure_third {
+        let is_parted = twin.report.certainty == Certainty::Sure && !twin.report.has_sure_third;
+        if is_parted && third == Third::Ready {
             relay.join_round(id);
-        } else if twin.tells_of_spread() && twin.unspread.offers.len() < TWIN_UNSPREAD_MAX {
+        } else if (is_parted || twin.tells_of_spread())
+            && twin.unspread.offers.len() < TWIN_UNSPREAD_MAX
+        {
             twin.unspread.offers.push_back(taken);
         }
     }
@@ -79,11 +93,19 @@ impl State {
     /// Gives a round to each mailbox for which the word is overdue.
     pub(super) fn bridge_overdue(&mut self, relay: &Mailboxes, now: Time) {
         for site in Site::ALL {
-            let is_wanted = self.has_ready_third(site);
+            let third = self.third(site);
             let Some(twin) = self.twins.get_mut(&site) else { continue };
             let Unspread { offers, spread } = &mut twin.unspread;
-            while let Some(taken) = offers.pop_front_if(|it| it.due_ms <= now.monotonic_ms) {
-                (is_wanted && !taken.is_spread(*spread)).then(|| relay.join_round(taken.id));
+            let is_due = |it: &mut Taken| it.due_ms <= now.monotonic_ms;
+            if third == Third::Slow
+                && let Some(first) = offers.front_mut()
+                && is_due(first)
+            {
+                first.due_ms = now.monotonic_ms + CELL_WAIT_MS;
+            }
+            while let Some(taken) = offers.pop_front_if(is_due) {
+                (third == Third::Ready && !taken.is_spread(*spread))
+                    .then(|| relay.join_round(taken.id));
             }
         }
     }
@@ -94,10 +116,15 @@ impl State {
         others.for_each(|(_, twin)| twin.send(TwinLane::Rounds, &TwinMessage::Spread { round }));
     }
 
-    /// Whether the twin that is not in `site` could use a round. One that is away, behind or slow would only get more work.
-    fn has_ready_third(&self, site: Site) -> bool {
-        let is_ready = |it: &Twin| it.is_sure_and_in_reach() && !it.pace.is_slow(self.now_ms);
-        self.twins.iter().any(|(at, twin)| *at != site && is_ready(twin))
+    /// That of the twin that is not in `site`.
+    fn third(&self, site: Site) -> Third {
+        let sure =
+            |(at, it): &(&Site, &Twin)| **at != site && it.report.certainty == Certainty::Sure;
+        match self.twins.iter().find(sure) {
+            Some((_, twin)) if twin.is_out || twin.pace.is_slow(self.now_ms) => Third::Slow,
+            Some(_) => Third::Ready,
+            None => Third::Tours,
+        }
     }
 }
 

@@ -73,8 +73,7 @@ fn nothing_is_passed_on_while_a_site_is_whole_away_or_catching_up() {
 }
 
 #[test]
-#[should_panic(expected = "the third lacks it")]
-fn known_issue_news_goes_round_a_broken_link_though_the_third_has_just_paused() {
+fn news_goes_round_a_broken_link_though_the_third_has_just_paused() {
     let people = People::new(1);
     let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
     trio.cut(A, C);
