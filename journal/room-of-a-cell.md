@@ -28,4 +28,4 @@ Bodies of under 4 KiB at once are not counted, so that a note takes no lock for 
 
 - If another program fills both twins' disks while an upload is on its way, that one mailbox answers `busy` on that relay until a twin has room.
 - The count ends with the first twin that has the goods, and at a restart. A relay that lags far behind sees more room than the cell has. The twins' headroom then stops it.
-- A cell at its limit takes agreements, and so compactions and deletions of identities, but no new deletes of keys. They look like small saves.
+- A cell whose disks have no room takes agreements, and so compactions and deletions of identities, but no new deletes of keys. One [at its limit](bugs/cell-at-its-limit-takes-no-deletes.md) does.

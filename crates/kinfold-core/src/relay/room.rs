@@ -14,6 +14,12 @@ impl Mailboxes {
         Ok(self.depot.spend_reserve()?)
     }
 
+    /// How much it can hold before it answers `full`. That is less than `total_bytes_max` if the disks fill first.
+    pub fn capacity_bytes(&self) -> u64 {
+        let by_disk = self.depot.held_bytes().saturating_add(self.disk_room_bytes());
+        self.limits.total_bytes_max.min(by_disk)
+    }
+
     /// What it may still take from anyone but a twin.
     pub(super) fn room_bytes(&self) -> u64 {
         let by_limit = self.limits.total_bytes_max.saturating_sub(self.depot.held_bytes());
@@ -22,7 +28,8 @@ impl Mailboxes {
 
     pub(super) fn quota(&self) -> Quota<'_> {
         match self.twins {
-            Some(_) => Quota::of_relay_in_cell(&self.limits, self.used_bytes()),
+            Some(_) => Quota::of_relay_in_cell(&self.limits, self.used_bytes())
+                .with_room_for_deletes(self.disk_room_bytes()),
             None => Quota::of_relay(&self.limits, self.used_bytes()),
         }
     }

@@ -7,7 +7,7 @@
 //! | Up to | Facts of a journal | Its chain | All journals |
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
-//! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
+//! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name, and in a cell deletes |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 //!
 //! What a replica takes of a journal on anyone's word is its *share*. Its *reserve* holds the shares of all guardians
@@ -43,6 +43,8 @@ pub(crate) struct Quota<'a> {
     keeper: Keeper,
     /// How much of the chain does not count.
     spared_bytes: u64,
+    /// How far past its limit it still takes deletes.
+    delete_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,15 +56,21 @@ enum Keeper {
 
 impl<'a> Quota<'a> {
     pub fn of_phone(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, keeper: Keeper::Phone, spared_bytes: 0 }
+        Self { limits, held_bytes, keeper: Keeper::Phone, spared_bytes: 0, delete_bytes: 0 }
     }
 
     pub fn of_relay(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, keeper: Keeper::Relay, spared_bytes: 0 }
+        Self { keeper: Keeper::Relay, ..Self::of_phone(limits, held_bytes) }
     }
 
     pub fn of_relay_in_cell(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, keeper: Keeper::RelayOfCell, spared_bytes: 0 }
+        Self { keeper: Keeper::RelayOfCell, ..Self::of_phone(limits, held_bytes) }
+    }
+
+    /// The quota of a node that drops nothing to make room, so that only its users can. Deletes may take half of the
+    /// second step, as far as `disk_bytes` go.
+    pub fn with_room_for_deletes(self, disk_bytes: u64) -> Self {
+        Self { delete_bytes: disk_bytes.min(self.limits.total_bytes_max / 16), ..self }
     }
 
     /// The quota of a node with no room at all.
@@ -131,6 +139,8 @@ impl<'a> Quota<'a> {
         let is_phone = self.keeper == Keeper::Phone;
         // No agreement needs orphans, so they leave room for all that one does, and for other journals.
         let orphan_bytes = self.total_left(rows, limits.total_bytes_max / 4 * 3);
+        let takes_deletes =
+            self.total_left(rows, limits.total_bytes_max.saturating_add(self.delete_bytes)) > 0;
         Admission {
             room_bytes: left(
                 weight_bytes.saturating_add(orphaned_bytes),
@@ -150,7 +160,7 @@ impl<'a> Quota<'a> {
             .min(disk_bytes),
             orphan_bytes: if is_phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
-            spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
+            spare_bytes: if takes_deletes { spare_bytes } else { 0 },
             base_bytes,
             disk_bytes,
             from: Giver::Other,

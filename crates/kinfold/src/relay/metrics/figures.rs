@@ -85,7 +85,6 @@ impl Figures {
         self.gauge("relays", list.relays().len(), "Relays in the list");
         self.gauge("relay_list_version", list.version().unwrap_or(0), "The signed list's version");
         self.gauge("connections_max", options.connections_max, "The bound on connections");
-        self.gauge("held_max_bytes", limits.total_bytes_max, "The setting total_bytes_max");
         self.gauge("backlog_max_bytes", limits.window_bytes, "The setting window_bytes");
     }
 
@@ -131,6 +130,8 @@ impl Figures {
         let it = mailboxes.counters();
         self.gauge("links", it.links, "Phones that are being served");
         self.gauge("channels", it.channels, "Journals that are open for those phones");
+        let help = "The setting total_bytes_max, or less if the disks fill first";
+        self.gauge("held_max_bytes", mailboxes.capacity_bytes(), help);
         self.gauge("held_bytes", it.held_bytes, "The size of all mailboxes, without the bucket");
         self.counter("facts_stored", it.facts_stored, "Facts taken");
         self.counter("statements_stored", it.statements_stored, "Receipts, votes and the like");

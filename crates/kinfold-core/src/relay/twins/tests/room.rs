@@ -1,6 +1,7 @@
 //! A cell takes no more than each of its disks can hold.
 
 use super::*;
+use crate::limits::DELETE_BYTES_MAX;
 
 const LIMIT_BYTES: u64 = 75 * CHUNK_BYTES as u64;
 
@@ -63,6 +64,44 @@ fn a_restore_stops_at_the_limit() {
     }
     let bytes = small.relay(A).mailboxes().depot.held_bytes();
     assert!((LIMIT_BYTES..LIMIT_BYTES * 3 / 2).contains(&bytes), "it holds {bytes} bytes");
+}
+
+#[test]
+fn a_cell_at_its_limit_takes_deletes_but_no_more_than_their_room() {
+    let (mut trio, all) = narrow(20);
+    trio.stalled.clear();
+    for people in &all[1..] {
+        trio.give(A, people, chunks(people, 5).0);
+        trio.run(1_000);
+    }
+    let mut count_taken = |index, bytes| {
+        let phone = trio.dial(A, device(&all[0], index));
+        let (people, mut last) = (&all[0], None);
+        let is_taken = |_: &usize| {
+            let mut run = people.run(index, last, &[], &[0]).0;
+            run.bodies = vec![FactBody::Held(vec![7; bytes])];
+            last = Some(people.sign_run(&mut run));
+            trio.say(phone, people.id, [Message::Run(run)]);
+            trio.run(MOMENT_MS);
+            assert!(trio.phones[phone.0].session.is_confirmed());
+            !trio.has_heard(phone, |it| matches!(it, Message::Full { .. }))
+        };
+        (0..1_000).take_while(is_taken).count()
+    };
+    count_taken(1, 2 * DELETE_BYTES_MAX);
+    let deletes = count_taken(0, DELETE_BYTES_MAX / 2);
+    assert!((100..1_000).contains(&deletes), "{deletes}");
+    let bytes = trio.relay(A).mailboxes().depot.held_bytes();
+    assert!(bytes < LIMIT_BYTES + LIMIT_BYTES / 15, "it holds {bytes} bytes");
+}
+
+#[test]
+fn a_relay_whose_disk_has_no_room_can_hold_no_more_than_it_does() {
+    let mut trio = narrow(1).0;
+    let relay = trio.relay(A).mailboxes().clone();
+    assert_eq!(relay.capacity_bytes(), LIMIT_BYTES);
+    trio.full[A.index()].store(true, SeqCst);
+    assert_eq!(relay.capacity_bytes(), relay.depot.held_bytes());
 }
 
 #[test]
