@@ -8,4 +8,5 @@
 - **Test:** `saves_that_follow_a_probe_delay_no_doubt`. The tester's script times real programs, so it is not among the cases.
 - **Cost:** on a path below 8 KiB/s, a write after a probe no longer holds back a dial beside the link. Each such dial doubles the phone's patience.
 
-A phone that writes over 8 KiB/s into a silent link still waits the 10 s, since its bytes may be on their way.
+A phone that wrote over 8 KiB/s into a silent link still waited the 10 s, since its bytes might be on their way. But a relay that gets any bytes speaks within 3 s, so they now put a doubt off for no longer than that, and it comes after 4 s.
+`a_large_upload_puts_a_doubt_off_only_until_the_peer_would_have_pinged` shows it. A path whose queue holds over a second may cost such a phone a needless dial.

@@ -26,7 +26,7 @@ so a list may have a single entry. A phone dials the mailboxes of all its journa
 | A service has several addresses, under one name or joined by `+` | It picks one at random, so a healthy wake costs one handshake. |
 | Some of them are wrong or silent | It starts on the next address after 250 ms, or after 1 s if the last one has taken the call. The first to prove the peer's key wins. At most two handshakes run at once. IPv6 and IPv4 take turns. |
 | A dial fails, a link ends, or a relay says `Elsewhere` because its site is cut off | That address comes last for 10 minutes. The phone dials again within 200 ms. The wait doubles up to 2 s, and after 40 failures up to 6.4 s. Half of it is random. |
-| A service's site falls silent | It probes a link that has owed an answer for 0.5 s. After 1 s it dials another address, and the new link replaces the old one if that is still silent. It first allows the time that its bytes would take at 8 KiB/s, and each such dial doubles its patience. It drops a silent link after 10 s. It probes a quiet one 3 s after the last news, and then ever less often, down to every 15 s. |
+| A service's site falls silent | It probes a link that has owed an answer for 0.5 s. After 1 s it dials another address, and the new link replaces the old one if that is still silent. It first allows the time that its bytes would take at 8 KiB/s, up to 3 s, and each such dial doubles its patience. It drops a silent link after 10 s. It probes a quiet one 3 s after the last news, and then ever less often, down to every 15 s. |
 | A name server is slow or dead | It waits up to 12 s for the resolver, and meanwhile tries the addresses that the name had last in this process. A wake that ends does not wait for the resolver. |
 | The path loses large packets without a word | It sends and asks for none of over 1,280 bytes. Only loopback gets larger ones, and a private IPv4 address that has not let it down. |
 | There is only IPv6, with NAT64 | If an IPv4 address fails, it asks the resolver what stands for it. With no route for IPv4, it also works that out from `ipv4only.arpa`. |

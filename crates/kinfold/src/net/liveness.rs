@@ -209,10 +209,12 @@ impl Liveness {
 
     fn enquire(&self) -> Option<(Instant, Duty)> {
         let (since, half) = (self.awaiting.filter(|_| !self.reading)?, self.patience? / 2);
+        // A peer that gets any bytes speaks by then, however many are still on their way.
+        let spoken = since + PING + half;
         match self.enquiry {
-            Enquiry::None => Some(((since + half).max(self.carried), Duty::Probe)),
+            Enquiry::None => Some((self.carried.clamp(since + half, spoken), Duty::Probe)),
             // What is sent later lies behind the probe, and cannot delay its answer.
-            Enquiry::Probed(_, carried) => Some((carried + half, Duty::Doubt)),
+            Enquiry::Probed(at, carried) => Some((carried.min(spoken).max(at) + half, Duty::Doubt)),
             Enquiry::Doubted => None,
         }
     }
@@ -283,6 +285,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a save would wait for it")]
+    fn known_issue_a_guardian_soon_notices_a_silent_site_though_it_has_long_had_no_news() {
+        let phone = &mut with_other_ways(DOUBT, Instant::now());
+        phone.set_awaited(true);
+        let [.., former, last] = [(); 17].map(|()| answer_probe(phone, Duration::ZERO));
+        assert!(last - former <= 2 * DOUBT, "a save would wait for it");
+    }
+
+    #[test]
     fn a_save_after_a_long_rest_counts_as_news_though_only_pings_come() {
         let phone = &mut with_other_ways(DOUBT, Instant::now());
         let saved = [(); 7].map(|()| answer_probe(phone, Duration::ZERO))[6];
@@ -330,6 +341,13 @@ mod tests {
     }
 
     #[test]
+    fn a_large_upload_puts_a_doubt_off_only_until_the_peer_would_have_pinged() {
+        let now = Instant::now();
+        let duties = unanswered(&mut with_other_ways(DOUBT, now), 1 << 20, now);
+        assert_eq!(duties[..2], [(3_500, Duty::Probe), (4_000, Duty::Doubt)]);
+    }
+
+    #[test]
     fn an_upload_that_crawls_is_not_doubted_between_its_confirmations() {
         let mut now = Instant::now();
         let phone = &mut with_other_ways(DOUBT, now);
@@ -372,7 +390,7 @@ mod tests {
         for (bytes, expected) in [
             (300, &[(500, Probe), (1000, Doubt), (10_000, GiveUp)][..]),
             (300, &[(1000, Probe), (2000, Doubt), (10_000, GiveUp)]),
-            (1 << 20, &[(10_000, GiveUp)]),
+            (1 << 20, &[(5_000, Probe), (7_000, Doubt), (10_000, GiveUp)]),
         ] {
             now += SILENCE;
             phone.start_reading(true, now);
