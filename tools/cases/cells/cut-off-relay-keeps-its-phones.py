@@ -5,7 +5,6 @@ import os
 import re
 import subprocess
 import sys
-import time
 import urllib.request
 
 if "IN_NAMESPACE" not in os.environ:
@@ -29,8 +28,9 @@ from cell import (
     summary,
     try_start,
 )
-from links import CONTROL, each, need, run
+from links import CONTROL, need, run
 from ports import free_port
+from slowsync import first_failed_wake
 
 port = free_port()
 own_settings["a0"] = f', metrics = "127.0.0.1:{port}"'
@@ -76,15 +76,12 @@ def is_sent_elsewhere():
     return sent_elsewhere() > before
 
 
-# The fault is about time: a cell counts as lost after 5 s.
+# The tablet picks between two addresses, and the others among all six.
+dial_only("tablet", "a0", "b0")
+if failure := first_failed_wake(("ann", "tablet", *GUARDIANS)):
+    sys.exit(failure)
+
+# A cell counts as lost after 5 s, which are long over.
 dial_only("tablet", "a0")
-end = time.monotonic() + 7
-while time.monotonic() < end:
-    is_sent_elsewhere()
 if not becomes(is_sent_elsewhere, 20):
     sys.exit(f"a0 keeps a phone, though b0 and c0 serve: {summary()}")
-
-# The others have all six addresses.
-homes = ("ann", *GUARDIANS)
-if any(each(lambda home: run(home, "sync", "--at-most", "30s").returncode, homes, len(homes))):
-    sys.exit(f"a wake failed, though b0 and c0 serve: {summary()}")
