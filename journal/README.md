@@ -109,6 +109,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A service's addresses and old keys](a-services-addresses.md)
 - [What a silent site costs a phone](a-silent-site.md)
 - [Who serves, when a relay is slow](who-serves.md)
+- [A slow cell slows down, and comes back](a-slow-cell.md)
 - [A wire that can grow](a-wire-that-can-grow.md)
 - [Catch-up: do each byte's work once](catch-up.md)
 - [Telling the owner that a guardian has failed](failed-guardians.md)

@@ -21,16 +21,16 @@ def start_cell():
     need(becomes_whole(), summary())
 
 
-async def open_app(name, site):
-    relays = [f"{contacts[0].split('@')[0]}@{listens[f'{site}0']}"]
+async def open_app(name, sites):
+    relays = [f"{contacts[0].split('@')[0]}@{'+'.join(listens[f'{it}0'] for it in sites)}"]
     options = kinfold.PhoneOptions(home=f"{D}/{name}", name=name, relays=relays, online=False)
     return await kinfold.open_phone(options, None)
 
 
-async def listening_devices(sites):
+async def listening_devices(sites, family=""):
     """One identity's devices, one in each of these sites. Its guardians sleep."""
-    devices = [await open_app(f"d{place}", site) for place, site in enumerate(sites)]
-    guardians = [await open_app(f"g{place}", "a") for place in range(5)]
+    devices = [await open_app(f"{family}d{place}", site) for place, site in enumerate(sites)]
+    guardians = [await open_app(f"{family}g{place}", "a") for place in range(5)]
     first, *others = devices
     await first.create_identity()
     for role, apps in ((kinfold.Role.GUARDIAN, guardians), (kinfold.Role.DEVICE, others)):

@@ -101,16 +101,20 @@ impl Mailboxes {
     }
 
     /// Makes the commit that was due, and waits for that. Returns whether to call it again.
-    pub fn commit(&self, now: Time) -> Result<bool> {
-        self.sync(now).map(|()| self.keep_if_due())
+    pub fn commit(&self, clock: &dyn Fn() -> Time) -> Result<bool> {
+        self.sync_by(clock).map(|()| self.keep_if_due())
     }
 
     /// Commits all that was stored so far, and waits for that.
     pub fn sync(&self, now: Time) -> Result<()> {
+        self.sync_by(&|| now)
+    }
+
+    fn sync_by(&self, clock: &dyn Fn() -> Time) -> Result<()> {
         let _turn = self.commits.turn.take();
-        if let Some(joined) = self.begin_commit(now)? {
+        if let Some(joined) = self.begin_commit(clock())? {
             self.run_commit(&joined)?;
-            self.end_commit(joined);
+            self.end_commit(joined, clock());
         }
         Ok(())
     }
@@ -189,7 +193,8 @@ impl Mailboxes {
         self.commits.check()
     }
 
-    pub(super) fn end_commit(&self, joined: Joined) {
+    pub(super) fn end_commit(&self, joined: Joined, now: Time) {
+        self.note_long_sync(now);
         self.note_round_synced();
         let mut queue = lock(&self.commits.queue);
         let only = joined.keys().next().copied().filter(|_| joined.len() == 1 && self.is_alone());

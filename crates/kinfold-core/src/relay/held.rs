@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use super::mailbox::Clearance;
 use super::stake::{Outcome, Stake};
-use super::{CELL_WAIT_MS, Inbox, Mailboxes};
+use super::{Inbox, Mailboxes};
 use crate::shed::Shed;
 use crate::sync::{Aside, Session, UNREACHED_MS};
 use crate::wire::Message;
-use crate::{Counters, JournalId};
+use crate::{Counters, JournalId, Time};
 
 /// With its share of a queue that has room to spare, and with the room of a short answer.
 const PART_BYTES: usize = 1 << 10;
@@ -99,8 +99,9 @@ impl Held {
         self.refused.len()
     }
 
-    pub fn has(&self, id: JournalId) -> bool {
-        self.parts.contains_key(&id)
+    /// Whether it has anything to say about the journal. A phone that keeps saving always has some parts that do not.
+    pub fn has_words(&self, id: JournalId) -> bool {
+        self.parts.get(&id).is_some_and(|parts| !parts.iter().all(Part::is_silent))
     }
 
     /// Whether the phone has yet to ask again after a `busy`. It would take a digest for that answer.
@@ -113,7 +114,7 @@ impl Held {
         if part.cause.has_question {
             self.refused.remove(&id);
         }
-        match !self.has(id) && part.outcome() == Some(Outcome::Kept) {
+        match !self.parts.contains_key(&id) && part.outcome() == Some(Outcome::Kept) {
             true => session.release(id, part.said, part.cause.since_ms),
             false => self.parts.entry(id).or_default().push_back(part),
         }
@@ -121,8 +122,7 @@ impl Held {
 
     /// Where to append news of journal `id`.
     pub fn writer<'a>(&'a mut self, session: &'a mut Session, id: JournalId) -> &'a mut Vec<u8> {
-        let speaking = self.parts.get_mut(&id).filter(|parts| !parts.iter().all(Part::is_silent));
-        match speaking.and_then(VecDeque::back_mut) {
+        match self.parts.get_mut(&id).into_iter().flatten().rfind(|part| !part.is_silent()) {
             Some(last) => &mut last.news,
             None => session.writer(id),
         }
@@ -132,18 +132,18 @@ impl Held {
     pub fn settle(
         &mut self,
         (session, counters): (&mut Session, &mut Counters),
-        has_deadline: bool,
-        now_ms: u64,
+        relay: &Mailboxes,
+        now: Time,
     ) {
         let mut failed = Vec::new();
         self.parts.retain(|id, parts| {
             let is_kept = |part: &mut Part| part.outcome() == Some(Outcome::Kept);
             while let Some(Part { said, news, .. }) = parts.pop_front_if(is_kept) {
-                session.release(*id, said, now_ms);
+                session.release(*id, said, now.monotonic_ms);
                 session.send_encoded(*id, &news);
             }
             let Some(first) = parts.front() else { return false };
-            let is_late = has_deadline && first.cause.since_ms + CELL_WAIT_MS <= now_ms;
+            let is_late = relay.is_overdue(first.cause.since_ms, now);
             failed.extend((is_late || first.outcome() == Some(Outcome::Unknown)).then_some(*id));
             true
         });

@@ -234,7 +234,8 @@ impl Inbox {
             }
             state.changed_ms = state.changed.values().map(|(_, at_ms)| *at_ms).min();
         }
-        let is_free = |id: &JournalId, _: &mut Prompt| !session.is_sending(*id) && !held.has(*id);
+        let is_free =
+            |id: &JournalId, _: &mut Prompt| !session.is_sending(*id) && !held.has_words(*id);
         let due = Vec::from_iter(state.prompts.extract_if(.., is_free));
         for (id, prompt) in due {
             match prompt {

@@ -37,6 +37,8 @@ struct Record {
     /// When it was last late.
     late_ms: Option<u64>,
     stuck_until_ms: u64,
+    /// Until when its syncs count as slow.
+    slow_until_ms: u64,
     /// The last beat in which phones were sent elsewhere, and how many journals they had here.
     shed: (u64, usize),
 }
@@ -79,9 +81,9 @@ impl Mailboxes {
     }
 
     /// Says that a question has waited long, since `since_ms`. It may have to see one round out and wait for the next.
-    /// If the way to the twins is slow, that much is no strain: a phone would wait as long at a twin.
+    /// If all three are far apart, that much is no strain: a phone would wait as long at a twin.
     pub(super) fn note_long_wait(&self, since_ms: u64, now: Time) {
-        let round_trip_ms = self.forwarder().and_then(|it| it.twins_round_trip_ms(now));
+        let round_trip_ms = self.forwarder().and_then(|it| it.common_round_trip_ms(now));
         let way_ms = round_trip_ms.map(|it| 2 * it).filter(|it| *it >= LONG_MS).unwrap_or(0);
         if since_ms + way_ms + LONG_MS <= now.monotonic_ms {
             self.note_strain(since_ms + way_ms, now);
@@ -101,11 +103,23 @@ impl Mailboxes {
 
     /// The phones for which it takes new legs before a twin does. Its syncs count too, since they go on without phones.
     pub(super) fn share(&self, now: Time) -> Share {
+        self.note_long_sync(now);
+        lock(&self.lateness.0).share(now.monotonic_ms)
+    }
+
+    /// Whether a sync has lately been long.
+    pub(super) fn has_slow_syncs(&self, now: Time) -> bool {
+        self.note_long_sync(now);
+        now.monotonic_ms < lock(&self.lateness.0).slow_until_ms
+    }
+
+    /// Call it at the end of each, since a look may miss one that is only just long.
+    pub(super) fn note_long_sync(&self, now: Time) {
         let sync_ms = self.sync_ms(now);
         if sync_ms >= LONG_MS {
+            lock(&self.lateness.0).slow_until_ms = now.monotonic_ms + CELL_WAIT_MS;
             self.note_strain(now.monotonic_ms - sync_ms, now);
         }
-        lock(&self.lateness.0).share(now.monotonic_ms)
     }
 
     /// Whether its syncs take longer than phones wait. A twin that is merely late then serves them better.

@@ -226,7 +226,7 @@ impl Mailbox {
         self.with(caller.relay, |mailbox, Replica { journal, rows, .. }| {
             mailbox.effects.shows = true;
             let lacks_cover = caller.relay.twins.is_some() && mailbox.lacks_cover();
-            if lacks_cover || mailbox.stake().is_some() {
+            if lacks_cover || mailbox.stake().is_some() || caller.session.has_aside(mailbox.id) {
                 caller.session.set_aside();
             }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;

@@ -199,7 +199,12 @@ impl RelayNode {
 
     /// Takes a trunk to the relay whose own key is `far`, in place of any earlier one.
     pub fn trunk_up(&mut self, far: PeerKey) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.trunk_up(far));
+        self.trunk_up_in(Revision::OWN, far);
+    }
+
+    /// The same if that relay has this `revision`.
+    pub(super) fn trunk_up_in(&mut self, revision: Revision, far: PeerKey) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.trunk_up(revision, far));
     }
 
     /// Forgets such a trunk that has ended.
@@ -273,7 +278,10 @@ impl RelayNode {
                     self.timers.arm(Timer::End, now.monotonic_ms + SYNC_MS);
                 }
                 Timer::End => {
-                    self.commit.take().into_iter().for_each(|it| self.mailboxes.end_commit(it));
+                    self.commit
+                        .take()
+                        .into_iter()
+                        .for_each(|it| self.mailboxes.end_commit(it, now));
                     self.mailboxes.keep_if_due().then(|| self.plan_round());
                 }
             }
@@ -406,7 +414,7 @@ impl RelayNode {
 
     fn commit_if_due(&mut self) -> Result<()> {
         match self.mailboxes.take_due_commit() {
-            true if self.mailboxes.is_alone() => while self.mailboxes.commit(self.now)? {},
+            true if self.mailboxes.is_alone() => while self.mailboxes.commit(&|| self.now)? {},
             true => self.plan_round(),
             false => {}
         }

@@ -18,7 +18,7 @@ use super::push::Presence;
 use super::stake::Tick;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
 use crate::shed::Shed;
-use crate::sync::{BUSY_MS, Batch, Session};
+use crate::sync::{BEAT_MS, BUSY_MS, Batch, Session};
 use crate::wire::Message;
 use crate::{Counters, DialRank, JournalId, Lane, PeerKey, Result, Time};
 
@@ -278,14 +278,14 @@ impl Visit {
     pub fn next_timer(&self) -> Option<u64> {
         let held_ms = self.held.since_ms().map(|since_ms| match self.relay.is_alone() {
             true => self.answered_ms + 2 * TEND_MS,
-            false => since_ms + CELL_WAIT_MS,
+            false => self.review_ms(since_ms),
         });
         let expected_ms = self.session.expected_ms().filter(|at_ms| *at_ms > self.answered_ms);
         let (confirm_ms, stall_ms) = (self.session.confirm_ms(), self.stall_ms());
         [self.inbox.due_ms(), self.ticket.due_ms(), confirm_ms, expected_ms, stall_ms, held_ms]
             .into_iter()
             .flatten()
-            .chain(self.questions.due_ms())
+            .chain(self.questions.oldest_ms().map(|since_ms| self.review_ms(since_ms)))
             .chain(self.long_wait_ms())
             .chain(self.uploading.due_ms(self.answered_ms))
             .min()
@@ -312,7 +312,13 @@ impl Visit {
         held_ms.into_iter().chain(self.questions.since_ms()).min()
     }
 
-    /// When that wait becomes long, and when it makes the relay late.
+    /// When next to look whether a wait that began at `since_ms` is [overdue](Mailboxes::is_overdue).
+    fn review_ms(&self, since_ms: u64) -> u64 {
+        let first_ms = since_ms + CELL_WAIT_MS;
+        if self.answered_ms < first_ms { first_ms } else { self.answered_ms + BEAT_MS }
+    }
+
+    /// When the wait for a round becomes long, and when it makes the relay late.
     fn long_wait_ms(&self) -> Option<u64> {
         let since_ms = self.waiting_ms()?;
         [since_ms + LONG_MS, since_ms + LASTING_MS].into_iter().find(|it| *it > self.answered_ms)

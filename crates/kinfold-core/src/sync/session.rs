@@ -575,8 +575,7 @@ impl Session {
         let first = |can_go: &dyn Fn(&Supply) -> bool| {
             let line =
                 self.line.iter().enumerate().filter(|(_, it)| self.bars.admits(&it.transfer));
-            let ready =
-                line.filter(|(_, it)| can_go(&it.transfer.supply) && !self.asides.has(it.id));
+            let ready = line.filter(|(_, it)| can_go(&it.transfer.supply));
             ready.min_by_key(|(_, it)| it.transfer.rank).map(|(place, _)| place)
         };
         first(&Supply::is_ready)

@@ -41,6 +41,9 @@ pub(crate) struct Transfer {
     /// The last that the peer has sent meanwhile in each lane, which need not go back to it.
     from_peer: [Option<(LogId, u64)>; 2],
     awaited: Awaited,
+    had_page_of_notes: bool,
+    /// It ends with its first page of backlog, which shows whether the peer has room.
+    pub is_trial: bool,
     /// Its place in its link's line, as of its last page.
     pub(super) rank: Rank,
 }
@@ -83,6 +86,8 @@ impl Transfer {
             joins: true,
             from_peer,
             awaited,
+            had_page_of_notes: false,
+            is_trial: false,
             rank,
         }
     }
@@ -217,7 +222,10 @@ impl Transfer {
         let is_done = match self.facts {
             _ if !may_send_facts => true,
             Some(_) if is_backlog => false,
-            Some(_) => self.write_facts((journal, rows), is_first, out, end)?,
+            Some(_) => {
+                self.write_facts((journal, rows), is_first, out, end)?
+                    || (self.is_trial && !is_first)
+            }
             None if is_first => self.again.is_empty(),
             None => self.write_again(journal, rows, out, end)?,
         };
@@ -280,7 +288,16 @@ impl Transfer {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
-        let Self { facts: Some(theirs), chunks, supply, joins, from_peer, awaited, .. } = self
+        let Self {
+            facts: Some(theirs),
+            chunks,
+            supply,
+            joins,
+            from_peer,
+            awaited,
+            had_page_of_notes,
+            ..
+        } = self
         else {
             return Ok(true);
         };
@@ -290,16 +307,17 @@ impl Transfer {
             &journal
                 .up_to(from_peer.iter_mut().filter_map(Option::take).filter(|it| is_whole(it.0))),
         );
-        let (allowed, start) = (chunks.as_ref(), out.len());
+        let allowed = chunks.as_ref();
         let goal = |rows: &mut Rows, theirs: &Cut| {
             Goal::next((journal, rows), (theirs, allowed), *awaited)
         };
         let (mut is_done, mut end) = (true, end);
         // A goal may be one for which the peer has no room.
-        if !is_first
+        while !is_first
             && !supply.sends_named_first
-            && let Some(Goal { chunks: Some(first), .. }) = goal(rows, theirs)?
+            && let Some(Goal { chunks: Some(first), rank }) = goal(rows, theirs)?
         {
+            let start = out.len();
             is_done = journal.write_runs(
                 (rows, supply),
                 theirs,
@@ -308,8 +326,14 @@ impl Transfer {
                 out,
                 end,
             )?;
-            // Other chunks wait for their own rank, unless nothing can be sent towards this goal.
-            end = if out.len() > start { out.len() } else { end };
+            // Notes may come faster than pages leave. So they have only one page to themselves.
+            let has_sent_notes =
+                is_done && rank.chunks == 0 && (start + 1..end).contains(&out.len());
+            if !(has_sent_notes && std::mem::replace(had_page_of_notes, true)) {
+                // Other chunks wait for their own rank, unless nothing can be sent towards this goal.
+                end = if out.len() > start { out.len() } else { end };
+                break;
+            }
         }
         is_done = is_done
             && journal.write_runs((rows, supply), theirs, (allowed, is_first), *joins, out, end)?;

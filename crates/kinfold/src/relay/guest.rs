@@ -267,7 +267,7 @@ fn commit(service: Watched, opening: &Opening) {
     while !service.killed.is_cancelled() {
         let pause_ms = mailboxes.commit_pause_ms(service.clock.now());
         std::thread::sleep(Duration::from_millis(pause_ms));
-        match mailboxes.commit(service.clock.now()) {
+        match mailboxes.commit(&|| service.clock.now()) {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => return drop(service.stop.send(Stop::Disk(error))),

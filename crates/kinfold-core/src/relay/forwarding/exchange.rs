@@ -68,10 +68,9 @@ impl Exchange {
         self.fronts.get(&link)?.holder_of(id)
     }
 
-    pub fn trunk_up(&mut self, far: PeerKey) {
+    pub fn trunk_up(&mut self, revision: crate::Revision, far: PeerKey) {
         let layout = self.forwarder.layout();
-        let trunk =
-            |post| (far, Trunk::new(&self.forwarder, (post, &layout, crate::Revision::OWN), None));
+        let trunk = |post| (far, Trunk::new(&self.forwarder, (post, &layout, revision), None));
         self.trunks.extend(layout.relay_with(far).map(trunk));
     }
 

@@ -268,7 +268,9 @@ impl Front {
             self.uploads.awaited = self.uploads.arrived;
         }
         if !refusals.is_empty() {
-            self.send([new_frame(), refusals].concat(), Awaits::No, None);
+            let mut first = new_frame();
+            std::mem::take(&mut self.owes_book).then(|| Message::BookFollows.write(&mut first));
+            self.send([first, refusals].concat(), Awaits::No, None);
         }
         Some(())
     }

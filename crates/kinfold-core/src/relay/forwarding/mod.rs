@@ -13,12 +13,14 @@
 //! | `couriers.rs` | The legs for pushes |
 //! | `pipe.rs` | A leg within one process |
 //! | `trunk.rs` | All legs between two relays, on one connection |
+//! | `distance.rs` | How far the twins are |
 //! | `exchange.rs` | All of those on one thread, for a [`RelayNode`](super::RelayNode) |
 //!
 //! No call waits for the disk or for another relay, but for [`Search::run`].
 
 mod couriers;
 mod cutting;
+mod distance;
 mod exchange;
 mod front;
 mod pipe;
@@ -30,6 +32,8 @@ mod trunk;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::task::Waker;
 
@@ -44,7 +48,7 @@ pub use self::pipe::{Berth, Pipe};
 pub use self::search::Search;
 pub use self::trunk::{Trunk, TrunkEnd};
 use super::lateness::Share;
-use super::{Cell, Mailboxes, Visits, lock};
+use super::{Cell, Mailboxes, Revision, Visits, lock};
 use crate::layout::{Layout, Post};
 use crate::{DialRank, JournalId, PeerKey, Time};
 
@@ -62,6 +66,8 @@ pub struct Forwarder {
     trunks: Mutex<BTreeMap<PeerKey, Arc<trunk::Shared>>>,
     /// The cells that have lately had no relay, each with when that was first so and last.
     unserved: Mutex<BTreeMap<Cell, (u64, u64)>>,
+    /// As of the last [review](Self::review_distance).
+    is_remote: AtomicBool,
     counts: Mutex<ForwardCounts>,
     /// Until the relay next plans its pushes.
     admitted: Mutex<Vec<Courier>>,
@@ -150,10 +156,20 @@ impl Forwarder {
         own: Post,
         links_max: usize,
     ) -> Arc<Self> {
-        let (fronts, trunks, unserved, counts, admitted) = Default::default();
+        let (fronts, trunks, unserved, is_remote, counts, admitted) = Default::default();
         let (relay, layout) = (relay.clone(), RwLock::new(layout));
-        let new =
-            Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted };
+        let new = Self {
+            relay,
+            layout,
+            own,
+            links_max,
+            fronts,
+            trunks,
+            unserved,
+            is_remote,
+            counts,
+            admitted,
+        };
         let new = Arc::new(new);
         new.relay.forwarder.get_or_init(|| Arc::downgrade(&new));
         new
@@ -210,13 +226,6 @@ impl Forwarder {
         twins.map(|twin| self.readiness_of(twin, now)).max()
     }
 
-    /// The round trip to the nearer of this relay's twins, as far as their trunks tell.
-    pub(super) fn twins_round_trip_ms(&self, now: Time) -> Option<u64> {
-        let layout = self.layout();
-        let twins = self.holders(&layout, self.own.cell?, 0).filter(|it| it.key != self.own.key);
-        twins.filter_map(|twin| self.trunk_to(twin)?.round_trip_ms(now)).min()
-    }
-
     /// The cells with partitions of which no relay serves this one's phones.
     pub fn unserved_cells(&self, now: Time) -> Vec<Cell> {
         self.layout()
@@ -228,6 +237,7 @@ impl Forwarder {
 
     /// Notes which cells are out of reach, though no phone may have asked for them.
     pub(super) fn tend(&self, now: Time) {
+        self.review_distance(now);
         let cells = self.unserved_cells(now);
         lock(&self.unserved).retain(|cell, _| cells.contains(cell));
         cells.into_iter().for_each(|cell| _ = self.note_unserved(cell, now));
@@ -287,10 +297,15 @@ impl Forwarder {
     }
 
     fn readiness_of(&self, holder: &Post, now: Time) -> Readiness {
-        match holder.key == self.own.key {
-            true => self.readiness(now),
-            false => self.trunk_to(holder).map(|trunk| trunk.readiness(now)).unwrap_or_default(),
+        if holder.key == self.own.key {
+            return self.readiness(now);
         }
+        let Some(trunk) = self.trunk_to(holder) else { return Readiness::None };
+        // A relay of the first revision never says that it is late, but its twins can tell.
+        let is_late = trunk.revision < Revision::SECOND
+            && holder.cell == self.own.cell
+            && self.relay.is_twin_late(holder.site);
+        trunk.readiness(now).min(Readiness::Sure(if is_late { Share::NONE } else { Share::ALL }))
     }
 
     fn trunk_to(&self, holder: &Post) -> Option<Arc<trunk::Shared>> {
@@ -304,6 +319,9 @@ impl Forwarder {
         (waker, calls): (Option<Waker>, &mut Vec<Call>),
         now: Time,
     ) -> Result<(Pipe, PeerKey), Unserved> {
+        if self.is_remote.load(Relaxed) {
+            return Err(Unserved::Here);
+        }
         let holder =
             self.route_of(dialler.peer, cell, now).ok_or_else(|| self.why_unserved(cell, now))?;
         let mut counts = lock(&self.counts);

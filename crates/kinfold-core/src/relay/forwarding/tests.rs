@@ -72,6 +72,11 @@ impl Rig {
         }
     }
 
+    fn take_tokens(&self) {
+        let ways = PushWays { by_token: Some(Box::new(|_| Ok(()))), ..PushWays::default() };
+        self.forwarders[FRONT].relay.wake_phones(Waking::new(PushBudget::default(), ways, 0));
+    }
+
     fn redial(&mut self) {
         self.front = Front::new(&self.forwarders[FRONT], PHONE, None, self.now);
     }
@@ -137,8 +142,7 @@ fn a_frame_is_confirmed_once_all_its_parts_are_and_after_any_word_against_it() {
 fn a_phone_hears_that_it_may_register_before_any_cell_can_end_its_wake() {
     for is_home_late in [true, false] {
         let mut rig = Rig::new();
-        let ways = PushWays { by_token: Some(Box::new(|_| Ok(()))), ..PushWays::default() };
-        rig.forwarders[FRONT].relay.wake_phones(Waking::new(PushBudget::default(), ways, 0));
+        rig.take_tokens();
         rig.say(&frame((Awaits::Now, 0, 256), &[Message::For(IDS[1]), Message::Missed]));
         let [home, other] = [0, 3].map(|relay| rig.leg(relay));
         (!is_home_late).then(|| confirm(&home, &[Message::TakesTokens { book: [1; 4] }]));
@@ -147,6 +151,18 @@ fn a_phone_hears_that_it_may_register_before_any_cell_can_end_its_wake() {
         let heard = rig.hear();
         assert!(heard[0].1.starts_with(first), "{heard:?}");
     }
+}
+
+#[test]
+fn a_phone_hears_that_it_may_register_before_the_refusal_of_a_lost_cell() {
+    let mut rig = Rig::new();
+    (3..6).for_each(|relay| drop(rig.trunks.remove(&relay)));
+    rig.forwarders[FRONT].tend(rig.now);
+    rig.now.monotonic_ms += LOST_AFTER_MS;
+    rig.take_tokens();
+    rig.say(&frame((Awaits::Now, 0, 256), &[Message::For(IDS[1]), Message::Missed]));
+    let said = &rig.hear()[0].1;
+    assert!(said.starts_with("[BookFollows") && said.contains("Busy"), "{said}");
 }
 
 #[test]

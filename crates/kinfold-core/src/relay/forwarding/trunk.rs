@@ -9,6 +9,7 @@ use std::task::{Wake, Waker};
 
 use serde::{Deserialize, Serialize};
 
+use super::distance::{Echoes, Way};
 use super::pipe::TAKEN_STEP_BYTES;
 use super::{Call, Errand, Forwarder, Pipe, Readiness};
 use crate::ids::encode_into;
@@ -31,8 +32,6 @@ const AVOID_AFTER_MS: u64 = 750;
 pub struct Trunk {
     forwarder: Arc<Forwarder>,
     far: PeerKey,
-    /// That of the far side.
-    revision: Revision,
     shared: Arc<Shared>,
 }
 
@@ -55,6 +54,8 @@ pub enum TrunkEnd {
 
 /// The part that fronts use too.
 pub(super) struct Shared {
+    /// That of the far side.
+    pub revision: Revision,
     state: Mutex<State>,
     stirred: Arc<Stirred>,
 }
@@ -74,10 +75,8 @@ struct State {
     owes_ping: bool,
     owes_reply: bool,
     silence: Silence,
-    echo: Echo,
+    echoes: Echoes,
     owes_echoed: bool,
-    /// How long the last echo took.
-    round_trip_ms: Option<u64>,
     end: Option<TrunkEnd>,
 }
 
@@ -96,17 +95,6 @@ enum Silence {
     None,
     Since(u64),
     Pinged(u64),
-}
-
-/// Times the way there and back. A ping cannot, since any word answers it.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Echo {
-    #[default]
-    None,
-    Due,
-    /// Each with the time at which it left.
-    Away(u64),
-    Back(u64),
 }
 
 /// The legs whose pipes have something new. It has a lock of its own, since a pipe may wake under the state's.
@@ -133,7 +121,8 @@ enum TrunkMessage<'a> {
     ServesSome(Share),
     /// Asks for one `Echoed`.
     Echo,
-    Echoed,
+    /// With the round trip to the sender's nearer twin, in milliseconds.
+    Echoed(Option<u64>),
 }
 
 impl Trunk {
@@ -146,7 +135,7 @@ impl Trunk {
     ) -> Self {
         let state = State { next_leg: (forwarder.own.key < far.key).into(), ..State::default() };
         let stirred = Arc::new(Stirred { legs: Mutex::default(), waker });
-        let shared = Arc::new(Shared { state: Mutex::new(state), stirred });
+        let shared = Arc::new(Shared { revision, state: Mutex::new(state), stirred });
         let mut trunks = lock(&forwarder.trunks);
         if layout.digest() != forwarder.layout().digest() {
             shared.close(TrunkEnd::NewLayout);
@@ -154,7 +143,7 @@ impl Trunk {
             older.close(TrunkEnd::Replaced);
         }
         drop(trunks);
-        Self { forwarder: forwarder.clone(), far: far.key, revision, shared }
+        Self { forwarder: forwarder.clone(), far: far.key, shared }
     }
 
     /// Takes one frame, and returns the work that it brings.
@@ -180,6 +169,8 @@ impl Trunk {
     pub fn take_frame(&self, now: Time) -> Option<Vec<u8>> {
         let (serves, now_ms) = (self.own_readiness(now), now.monotonic_ms);
         self.review_silence(now_ms);
+        let owes_echoed = std::mem::take(&mut lock(&self.shared.state).owes_echoed);
+        let echoed = owes_echoed.then(|| TrunkMessage::Echoed(self.forwarder.nearest_twin_ms(now)));
         let (mut state, mut out) = (lock(&self.shared.state), Vec::new());
         if state.end.is_some() {
             return None;
@@ -197,7 +188,8 @@ impl Trunk {
             };
             encode_into(&mut out, &message);
         }
-        state.write_echoes(now_ms, &mut out);
+        let echo = state.echoes.take_due(now_ms).then_some(TrunkMessage::Echo);
+        echoed.iter().chain(&echo).for_each(|message| encode_into(&mut out, message));
         let before = out.len();
         while out.len() < FRAME_BYTES_FULL
             && let Some(number) = state.refused.pop()
@@ -224,10 +216,11 @@ impl Trunk {
     /// It also does what is due, in case the connection takes no frames.
     pub fn probe(&self, now: Time) {
         self.review_silence(now.monotonic_ms);
+        self.forwarder.review_distance(now);
         let mut state = lock(&self.shared.state);
         state.await_word(now.monotonic_ms);
-        if state.echo == Echo::None && self.revision >= Revision::SECOND {
-            state.echo = Echo::Due;
+        if self.shared.revision >= Revision::SECOND {
+            state.echoes.ask();
         }
     }
 
@@ -248,7 +241,7 @@ impl Trunk {
     /// As far as the far side understands it.
     fn own_readiness(&self, now: Time) -> Readiness {
         match self.forwarder.readiness(now) {
-            readiness if self.revision >= Revision::SECOND => readiness,
+            readiness if self.shared.revision >= Revision::SECOND => readiness,
             Readiness::None => Readiness::None,
             _ if self.forwarder.relay.is_making_way(now) => Readiness::None,
             _ => Readiness::Sure(Share::ALL),
@@ -323,9 +316,8 @@ impl Trunk {
                 state.owes_echoed = true;
                 self.shared.wake();
             }
-            TrunkMessage::Echoed => {
-                let Echo::Away(left_ms) = state.echo else { return None };
-                state.echo = Echo::Back(left_ms);
+            TrunkMessage::Echoed(theirs_ms) => {
+                state.echoes.note_back(theirs_ms)?;
                 self.shared.wake();
             }
         }
@@ -351,16 +343,8 @@ impl Shared {
         if state.end.is_none() && !is_silent { state.far_serves } else { Readiness::None }
     }
 
-    /// How long the last echo took, or the present one has taken if that is longer.
-    pub fn round_trip_ms(&self, now: Time) -> Option<u64> {
-        let state = lock(&self.state);
-        let away_ms = match state.echo {
-            Echo::None | Echo::Due => None,
-            Echo::Away(left_ms) | Echo::Back(left_ms) => {
-                Some(now.monotonic_ms.saturating_sub(left_ms))
-            }
-        };
-        state.round_trip_ms.max(away_ms)
+    pub fn way(&self, now: Time) -> Option<Way> {
+        lock(&self.state).echoes.way(now.monotonic_ms)
     }
 
     pub fn open(&self, errand: Errand, pipe: Pipe) {
@@ -394,23 +378,6 @@ impl State {
     fn await_word(&mut self, now_ms: u64) {
         if self.silence == Silence::None && self.end.is_none() {
             self.silence = Silence::Since(now_ms);
-        }
-    }
-
-    fn write_echoes(&mut self, now_ms: u64, out: &mut Vec<u8>) {
-        if std::mem::take(&mut self.owes_echoed) {
-            encode_into(out, &TrunkMessage::Echoed);
-        }
-        match self.echo {
-            Echo::Due => {
-                encode_into(out, &TrunkMessage::Echo);
-                self.echo = Echo::Away(now_ms);
-            }
-            Echo::Back(left_ms) => {
-                (self.echo, self.round_trip_ms) =
-                    (Echo::None, Some(now_ms.saturating_sub(left_ms)));
-            }
-            Echo::None | Echo::Away(_) => {}
         }
     }
 

@@ -3,6 +3,7 @@
 //! | File | Job |
 //! | --- | --- |
 //! | `rounds.rs` | This relay's rounds, and the stakes that wait for them |
+//! | `patience.rs` | How long phones wait for those |
 //! | `offers.rs` | Its part in a twin's rounds |
 //! | `loans.rs` | Showing a twin's offer with no round of its own |
 //! | `bridging.rs` | Passing on an offer that the third may have missed |
@@ -44,6 +45,7 @@ mod new_disks;
 mod objects;
 mod offers;
 mod pace;
+mod patience;
 mod pulls;
 mod reach;
 mod rounds;
@@ -355,7 +357,7 @@ impl Mailboxes {
         let copy_ms = state.copy_due_ms();
         of_twins
             .chain(of_others)
-            .chain([chores_ms, copy_ms, state.rounds.give_up_ms(), state.rounds.loans.due_ms()])
+            .chain([chores_ms, copy_ms, state.give_up_ms(), state.rounds.loans.due_ms()])
             .flatten()
             .min()
     }

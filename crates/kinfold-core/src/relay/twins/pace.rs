@@ -1,6 +1,8 @@
 //! Whether a twin ends rounds in time. One that speaks may still be too slow to confirm anything.
 
-use crate::relay::CELL_WAIT_MS;
+use crate::layout::Site;
+use crate::relay::lateness::LONG_MS;
+use crate::relay::{CELL_WAIT_MS, Mailboxes};
 
 /// A twin counts as slow for this long after a round was late, so it does throughout if each is.
 const SLOW_MS: u64 = 3 * CELL_WAIT_MS;
@@ -11,6 +13,8 @@ pub(super) struct Pace {
     /// That round, and when it is late.
     timed: Option<(u64, u64)>,
     slow_until_ms: u64,
+    /// Whether the last round that was timed took long.
+    was_long: bool,
 }
 
 impl Pace {
@@ -39,8 +43,18 @@ impl Pace {
     }
 
     fn stop_timing(&mut self, now_ms: u64) {
-        if self.timed.take().is_some_and(|(_, late_ms)| late_ms <= now_ms) {
+        let Some((_, late_ms)) = self.timed.take() else { return };
+        self.was_long = late_ms - CELL_WAIT_MS + LONG_MS <= now_ms;
+        if late_ms <= now_ms {
             self.slow_until_ms = now_ms + SLOW_MS;
         }
+    }
+}
+
+impl Mailboxes {
+    /// Whether the twin in `site` took long over the last round that was timed.
+    pub(in crate::relay) fn is_twin_late(&self, site: Site) -> bool {
+        let twins = self.twins.as_ref();
+        twins.is_some_and(|it| it.state().twins.get(&site).is_some_and(|twin| twin.pace.was_long))
     }
 }

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use super::fills::Fill;
 use super::loans::Loans;
 use super::offers::Hot;
+use super::patience::Patience;
 use super::pulls::Cause;
 use super::wire::{Goods, Has, Holds, Offer, TwinMessage};
 use super::{Certainty, Site, State, Twin, TwinLane, TwinLink, Twins};
@@ -19,11 +20,9 @@ use crate::ids::encode_into;
 use crate::layout::Custody;
 use crate::limits::TWIN_FRAME_BYTES_FULL;
 use crate::relay::stake::{Outcome, Settled, Stake};
-use crate::relay::{CELL_WAIT_MS, Mailboxes, lock};
+use crate::relay::{Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
-/// By then each phone that waited for a round has heard `busy`.
-const GIVE_UP_MS: u64 = 2 * CELL_WAIT_MS;
 /// That many fit any frame.
 const REPLIES_AT_ONCE: usize = 1024;
 
@@ -40,6 +39,7 @@ pub(super) struct Rounds {
     open: BTreeMap<JournalId, Open>,
     pub loans: Loans,
     pub hot: Hot,
+    pub patience: Patience,
 }
 
 /// The mailboxes in the next round. Their lock is taken after that of the [`State`], or without it.
@@ -122,8 +122,9 @@ impl Rounds {
         !self.open.is_empty()
     }
 
-    pub fn give_up_ms(&self) -> Option<u64> {
-        self.open.values().filter_map(|it| Some(it.stakes.front()?.at_ms + GIVE_UP_MS)).min()
+    /// How long a stake waits. By then each phone that waited for it has heard `busy`.
+    fn stake_ms(&self, now_ms: u64) -> u64 {
+        2 * self.patience.wait_ms(now_ms)
     }
 
     /// Fails all stakes of a mailbox that has lost what they stand for.
@@ -189,10 +190,15 @@ impl State {
         self.advance(id, site, |it| it.withheld = it.withheld.max(round));
     }
 
+    pub(super) fn give_up_ms(&self) -> Option<u64> {
+        let oldest = self.rounds.open.values().filter_map(|it| Some(it.stakes.front()?.at_ms));
+        Some(oldest.min()? + self.rounds.stake_ms(self.now_ms))
+    }
+
     /// Fails the stakes that have waited too long. Returns the mailboxes whose listeners lose news by that.
     pub(super) fn give_up_rounds(&mut self, now: Time) -> Vec<JournalId> {
-        let (mut untold, is_old) =
-            (Vec::new(), |it: &mut Sent| it.at_ms + GIVE_UP_MS <= now.monotonic_ms);
+        let (mut untold, stake_ms) = (Vec::new(), self.rounds.stake_ms(self.now_ms));
+        let is_old = |it: &mut Sent| it.at_ms + stake_ms <= now.monotonic_ms;
         self.rounds.open.retain(|id, Open { stakes, .. }| {
             while let Some(Sent { stake, .. }) = stakes.pop_front_if(is_old) {
                 untold.extend(stake.has_posts().then_some(*id));
@@ -238,11 +244,12 @@ impl State {
         let mut settled = Settled::default();
         while let Some(verdict) = self.verdict(id)
             && let Some(open) = self.rounds.open.get_mut(&id)
-            && let Some(Sent { stake, .. }) = open.stakes.pop_front()
+            && let Some(Sent { stake, at_ms, .. }) = open.stakes.pop_front()
         {
             if open.stakes.is_empty() {
                 self.rounds.open.remove(&id);
             }
+            self.rounds.patience.note_round(at_ms, self.now_ms);
             if verdict == Verdict::Doubted {
                 stake.doubt();
                 self.counts.doubted_rounds += 1;

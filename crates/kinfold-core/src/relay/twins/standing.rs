@@ -6,6 +6,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::{MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use super::patience::Patience;
 use super::{Certainty, Site, State, Twins};
 use crate::relay::slip::Spell;
 use crate::relay::stake::Tick;
@@ -26,6 +27,7 @@ pub(super) struct Standing {
     pub arrived: Option<u64>,
     /// The lower of the twins'.
     pub revision: Option<Revision>,
+    pub patience: Patience,
 }
 
 #[derive(Default)]
@@ -80,6 +82,7 @@ impl State {
             spells: Site::ALL.map(|site| self.twins.get(&site)?.spells.theirs),
             arrived: self.moves.arrived,
             revision: self.twins.values().map(|twin| twin.revision).min().flatten(),
+            patience: self.rounds.patience,
         }
     }
 }

@@ -60,9 +60,9 @@ impl Questions {
         firsts.filter(|it| it.entry.is_some()).map(|it| it.came_ms).min()
     }
 
-    /// When the oldest is refused.
-    pub fn due_ms(&self) -> Option<u64> {
-        self.waiting.values().filter_map(|line| Some(line.front()?.came_ms + CELL_WAIT_MS)).min()
+    /// When the oldest came.
+    pub fn oldest_ms(&self) -> Option<u64> {
+        self.waiting.values().filter_map(|line| Some(line.front()?.came_ms)).min()
     }
 }
 
@@ -122,23 +122,18 @@ impl Visit {
                 self.questions.passed.extend(passed.map(|passed| (*id, passed)));
                 self.batches.push_back(batch);
             }
-            let is_late = line.front().map(|Waiting { stake, came_ms, .. }| {
-                stake.as_ref().is_some_and(|it| it.outcome() == Some(Outcome::Unknown))
-                    || came_ms + CELL_WAIT_MS <= now.monotonic_ms
-            });
-            if let Some(Waiting { entry, came_ms, .. }) =
-                line.front().filter(|_| is_late == Some(true))
+            let Some(Waiting { stake, entry, came_ms, .. }) = line.front() else { return false };
+            // A slow disk takes no longer for more questions.
+            if let Some(entry) = entry
+                && came_ms + CELL_WAIT_MS <= now.monotonic_ms
+                && !self.relay.has_slow_syncs(now)
             {
-                // A slow disk takes no longer for more questions.
-                let has_run_out =
-                    came_ms + CELL_WAIT_MS <= now.monotonic_ms && self.relay.sync_ms(now) < LONG_MS;
-                entry
-                    .iter()
-                    .filter(|_| has_run_out)
-                    .for_each(|entry| entry.note_late(now.monotonic_ms));
-                late.push(*id);
+                entry.note_late(now.monotonic_ms);
             }
-            is_late == Some(false)
+            let is_late = stake.as_ref().is_some_and(|it| it.outcome() == Some(Outcome::Unknown))
+                || self.relay.is_overdue(*came_ms, now);
+            late.extend(is_late.then_some(*id));
+            !is_late
         });
         self.was_refused |= long_ms.is_some() && !late.is_empty();
         late.into_iter().for_each(|id| self.refuse(id, UNREACHED_MS));

@@ -30,7 +30,7 @@ impl Visit {
     /// Sends what has been committed, and lets the questions pass whose rounds have ended.
     pub(super) fn settle(&mut self, now: Time) {
         let link = (&mut self.session, &mut self.counters);
-        self.held.settle(link, !self.relay.is_alone(), now.monotonic_ms);
+        self.held.settle(link, &self.relay, now);
         self.settle_questions(now);
     }
 

@@ -12,7 +12,7 @@ use crate::wire::Message;
 const BYTES_USUAL: usize = 1000;
 
 /// Whole messages about one journal. Until it is released or discarded, it counts against the link's
-/// bounds, and the journal's transfers wait.
+/// bounds.
 #[derive(Default)]
 pub(crate) struct Aside {
     pub(super) bytes: Vec<u8>,
@@ -36,10 +36,6 @@ impl Aside {
 }
 
 impl Asides {
-    pub fn has(&self, id: JournalId) -> bool {
-        self.counts.contains_key(&id)
-    }
-
     pub fn shed(&mut self) {
         self.counts.shed();
     }
@@ -53,6 +49,11 @@ impl Session {
     /// Keeps all that is written from now on out of the frames. It must be about one journal.
     pub fn set_aside(&mut self) {
         self.asides.open = Some(Aside { bytes: Vec::with_capacity(BYTES_USUAL), is_page: false });
+    }
+
+    /// Whether anything about journal `id` waits, which no page may pass.
+    pub fn has_aside(&self, id: JournalId) -> bool {
+        self.asides.counts.contains_key(&id)
     }
 
     /// What was written about journal `id` since then, if anything was to be set aside.

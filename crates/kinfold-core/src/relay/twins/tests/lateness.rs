@@ -3,10 +3,13 @@
 use super::*;
 use crate::TrunkOutput;
 use crate::limits::SHED_JOURNALS_PER_S_MAX;
-use crate::relay::CELL_WAIT_MS;
+use crate::relay::{CELL_WAIT_MS, Revision};
 
 /// Three relays that forward. Their trunks take no time.
-struct Fronted(Trio);
+struct Fronted(Trio, Vec<Travelling>);
+
+/// A frame on a lane or a trunk: when it arrives, from where and where.
+type Travelling = (u64, Site, Site, Option<TwinLane>, Vec<u8>);
 
 impl Fronted {
     fn with(people: &People) -> Self {
@@ -18,7 +21,7 @@ impl Fronted {
             trio.relay(site).forward(layout.clone(), layout.relay_of(0, site).unwrap().clone());
             site.others().into_iter().for_each(|far| trio.relay(site).trunk_up(key_of(far)));
         }
-        let mut cell = Self(trio);
+        let mut cell = Self(trio, Vec::new());
         cell.run(MOMENT_MS);
         cell
     }
@@ -63,6 +66,37 @@ impl Fronted {
                 frames
                     .iter()
                     .for_each(|it| self.0.relay(to).handle_twin_frame(from, lane, it).unwrap());
+            }
+        }
+    }
+
+    /// The same while only the frames to and from A take that long.
+    fn run_with_a_far_off(&mut self, one_way_ms: u64, for_ms: u64) {
+        A.others()
+            .into_iter()
+            .flat_map(|it| [(A, it), (it, A)])
+            .for_each(|it| self.0.stall(it.0, it.1));
+        for _ in 0..for_ms {
+            self.0.run(1);
+            let now_ms = self.0.now_ms;
+            let due_ms = |from, to| now_ms + if from == A || to == A { one_way_ms } else { 0 };
+            for (&(from, to, lane), frames) in &mut self.0.wires {
+                let far = std::iter::from_fn(|| frames.pop_front_if(|_| from == A || to == A));
+                self.1.extend(far.map(|it| (due_ms(from, to), from, to, Some(lane), it)));
+            }
+            for from in Site::ALL {
+                now_ms.is_multiple_of(250).then(|| self.0.relay(from).probe_trunks());
+                for output in self.0.relay(from).take_trunk_outputs() {
+                    let TrunkOutput::Send(to, frame) = output else { panic!("a trunk has ended") };
+                    let to = Site::ALL[usize::from(to.0[0]) - 1];
+                    self.1.push((due_ms(from, to), from, to, None, frame));
+                }
+            }
+            for (_, from, to, lane, frame) in self.1.extract_if(.., |it| it.0 <= now_ms) {
+                match lane {
+                    Some(lane) => self.0.relay(to).handle_twin_frame(from, lane, &frame).unwrap(),
+                    None => self.0.relay(to).handle_trunk_frame(key_of(from), &frame),
+                }
             }
         }
     }
@@ -209,6 +243,43 @@ fn while_all_three_are_far_apart_nobody_moves() {
         let now = cell.0.now();
         assert_eq!(cell.0.relay(A).mailboxes().share(now), crate::relay::lateness::Share::ALL);
         assert!(cell.count_sent_off(&[phone]) == 0 && cell.0.is_answered(phone));
+    }
+}
+
+#[test]
+fn a_relay_that_alone_is_a_second_away_sends_new_phones_elsewhere_until_it_is_near_again() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    for (one_way_ms, sent_off) in [(400, [0, 0]), (600, [1, 0]), (1, [0, 0])] {
+        cell.run_with_a_far_off(one_way_ms, 4_000);
+        let phones = [A, B].map(|site| cell.0.ask(site, &people, guardian(&people, 0)));
+        cell.run_with_a_far_off(one_way_ms, MOMENT_MS);
+        assert_eq!(phones.map(|it| cell.count_sent_off(&[it])), sent_off, "{one_way_ms} ms");
+    }
+}
+
+#[test]
+fn a_twin_of_the_first_revision_gets_nobodys_phones_while_its_own_syncs_are_long() {
+    for (sync_ms, makes_way) in [(0, true), (800, false)] {
+        let people = People::new(1);
+        let mut cell = Fronted::with(&people);
+        // As that release does, it says only that it serves.
+        cell.0.relay(C).trunk_down(key_of(A));
+        cell.0.relay(A).trunk_up_in(Revision::FIRST, key_of(C));
+        cell.0.relay(A).trunk_down(key_of(B));
+        cell.0.relay(B).trunk_down(key_of(A));
+        (cell.0.relay(A).sync_delay_ms, cell.0.relay(C).sync_delay_ms) = (800, sync_ms);
+        let mut last = None;
+        for body in 0..8 {
+            let (goods, head) = save(&people, 0, last, body);
+            cell.0.give(A, &people, [goods]);
+            cell.0.run(600);
+            last = Some(head);
+        }
+        cell.0.relay(A).handle_trunk_frame(key_of(C), &[4, 1]);
+        let (now, relay) = (cell.0.now(), cell.0.relay(A).mailboxes().clone());
+        relay.note_strain(now.monotonic_ms - CELL_WAIT_MS, now);
+        assert_eq!(relay.is_making_way(now), makes_way, "{sync_ms} ms");
     }
 }
 
