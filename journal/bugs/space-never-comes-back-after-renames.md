@@ -16,4 +16,4 @@ Say that a replaced note spares a value for a pending rename. The compaction nam
 **Measured.** Before the fix, at least 22 of about 1,000 checks in `renames` seeds failed. After it, 2 of 867 did in seeds 99000000 to 99000199, and no seed was stuck.
 
 **Left.** Those two are of one compaction, which named a write that the checking devices still needed. That is not traced.
-Seed 99000019 ends with a guardian that keeps sending runs to a full mailbox which is being refilled. Its history changed with these fixes, and that is not traced either.
+Seed 99000019 then showed [another bug](news-resends-what-a-full-mailbox-refused.md).

@@ -356,6 +356,23 @@ fn wipe_and_shrink_relay(world: &mut World) {
 }
 
 #[test]
+fn news_does_not_send_a_full_mailbox_all_that_it_has_refused_again() {
+    let mut world = small_relay();
+    world.peers[RELAY].config.limits.total_bytes_max = 32 << 10;
+    world.restart(RELAY);
+    world.only(&[OWNER]);
+    world.put(OWNER, "film", &bytes(0, 10 * PHOTO_BYTES));
+    world.run_for(10_000);
+    let before = sent_bytes(&world);
+    for n in 0..10 {
+        world.put(OWNER, &format!("photo-{n}"), &bytes(n, PHOTO_BYTES / 4));
+        world.run_for(10_000);
+    }
+    let each_bytes = (sent_bytes(&world) - before) / 10;
+    assert!((1..PHOTO_BYTES as u64 / 2).contains(&each_bytes), "{each_bytes} bytes");
+}
+
+#[test]
 fn logs_that_a_base_has_retired_pass_through_a_small_relay_in_one_go() {
     let (mut world, members) = (small_relay(), [2, 3, 4, 5, 6, NEW]);
     save_photos(&mut world, &ROSTER, &[]);

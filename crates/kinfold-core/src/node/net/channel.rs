@@ -165,6 +165,8 @@ pub(in crate::node) struct Effort {
     pub traced: Option<(Digest, Digest)>,
     /// What both held when this phone last gave.
     pub gave: Option<(Digest, Digest)>,
+    /// The peer has had no room for the rest of that.
+    pub was_full: bool,
     /// What this phone held when it last gave saves, and statements, ahead of an answer's end.
     pub gave_saves: Option<Digest>,
     pub gave_statements: Option<Digest>,

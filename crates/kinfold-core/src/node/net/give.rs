@@ -194,6 +194,10 @@ impl Net {
             return Ok(true);
         }
         channel.effort.gave = Some(both);
+        // Or each piece of news would send it a whole window again. A recovery may have room kept for what comes later.
+        transfer.is_trial = std::mem::take(&mut channel.effort.was_full)
+            && channel.is_mailbox()
+            && !is_recovering(journal, &mut env.rows)?;
         self.start_giving(env, journal, link, transfer).map(|()| true)
     }
 

@@ -58,6 +58,7 @@ impl Net {
         let id = journal.id;
         let Some((channel, state)) = self.ends(id, link) else { return };
         channel.on_full();
+        channel.effort.was_full |= is_final;
         if is_final {
             for mut transfer in state.session.stop_transfers(id) {
                 transfer.write_end(journal, state.session.writer(id));
