@@ -29,7 +29,8 @@ if saves("ann", "note", 5):
 def is_alarming(port):
     """`kinfold_healthy` is `/health`. The others are what KinfoldCellLost and KinfoldCellFilling read."""
     healthy, unserved, held, most = (
-        metric(port, f"kinfold_{it}") for it in ("healthy", "cells_unserved", "held_bytes", "held_max_bytes")
+        metric(port, f"kinfold_{it}")
+        for it in ("healthy", "cells_unserved", "held_bytes", "held_max_bytes")
     )
     return healthy == 0 or unserved > 0 or held / most > 0.7
 
