@@ -6,6 +6,7 @@ use std::time::Duration;
 use kinfold_core::{PushFate, PushToken};
 use p256::ecdsa::SigningKey;
 use parking_lot::Mutex;
+use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 
@@ -30,9 +31,9 @@ pub struct Apns {
 
 struct Credentials {
     secret: Secret<Signer>,
-    /// The one in use, and the last that was in use without being refused.
+    /// The one in use, and the last from which Apple has taken a push, or else the first.
     signer: Signer,
-    former: Option<Signer>,
+    proven: Signer,
     /// The token, and when it was signed.
     token: Option<(String, u64)>,
     refused_s: Option<u64>,
@@ -56,9 +57,9 @@ impl Apns {
             let settings = settings_file.as_deref().map(RelayOptions::load).transpose()?;
             Signer::read(&settings.and_then(|it| it.urgent_mail?.apns).unwrap_or(first.clone()))
         })?;
-        let client = (signer.clone(), new_client()?);
+        let (client, proven) = ((signer.clone(), new_client()?), signer.clone());
         let credentials =
-            Credentials { secret, signer, former: None, token: None, refused_s: None, client };
+            Credentials { secret, signer, proven, token: None, refused_s: None, client };
         Ok(Self { options: options.clone(), credentials: credentials.into() })
     }
 
@@ -72,18 +73,17 @@ impl Apns {
         Ok(client.1.post(url).bearer_auth(bearer))
     }
 
-    /// The operator may have written a new key and not yet its id. So if the files have nothing newer, the former pair
+    /// The operator may have written a new key and not yet its id. So if the files have nothing newer, the proven pair
     /// serves until the next renewal.
     fn note_refusal(&self, reason: &str, wall_s: u64) {
-        let Credentials { secret, signer, former, token, refused_s, .. } =
+        let Credentials { secret, signer, proven, token, refused_s, .. } =
             &mut *self.credentials.lock();
         if refused_s.is_some_and(|it| it.abs_diff(wall_s) < REFUSED_RENEW_S) {
             return;
         }
         (*token, *refused_s) = (None, Some(wall_s));
         if reason != "ExpiredProviderToken" {
-            let newest = Some(secret.newest()).filter(|it| *it != signer).cloned();
-            newest.or_else(|| former.take()).into_iter().for_each(|next| *signer = next);
+            *signer = Some(secret.newest()).filter(|it| *it != signer).unwrap_or(proven).clone();
             *token = Some(signer.sign(wall_s));
         }
     }
@@ -96,14 +96,11 @@ fn new_client() -> Result<Client> {
 
 impl Credentials {
     fn bearer(&mut self, wall_s: u64) -> String {
-        let Self { secret, signer, former, token, .. } = self;
+        let Self { secret, signer, token, .. } = self;
         if let Some((token, _)) = token.as_ref().filter(|it| it.1.abs_diff(wall_s) < RENEW_S) {
             return token.clone();
         }
-        let newest = secret.newest();
-        if newest != signer {
-            *former = Some(std::mem::replace(signer, newest.clone()));
-        }
+        *signer = secret.newest().clone();
         token.insert(signer.sign(wall_s)).0.clone()
     }
 }
@@ -160,6 +157,15 @@ impl Provider for Apns {
         let (headers, payload) = message(content, wall_s);
         let request = headers.into_iter().fold(request, |it, (name, value)| it.header(name, value));
         Ok(request.header("apns-topic", &self.options.topic).json(&payload))
+    }
+
+    fn note_taken(&self, headers: &HeaderMap) {
+        let Credentials { signer, proven, token, .. } = &mut *self.credentials.lock();
+        // The signer may have changed since that push was made.
+        let both = headers.get(AUTHORIZATION).zip(token.as_ref());
+        if both.is_some_and(|(sent, (token, _))| sent.as_bytes().ends_with(token.as_bytes())) {
+            proven.clone_from(signer);
+        }
     }
 
     fn judge(&self, answer: &Answer, wall_s: u64) -> Failure {
@@ -242,6 +248,25 @@ mod tests {
         let failure = apns.judge(&Answer { status: 403, asked: None, json }, 2 * RENEW_S);
         assert_eq!(failure.fate, PushFate::Undelivered { retry_ms: 0 });
         assert_eq!(apns.credentials.lock().bearer(2 * RENEW_S), signed(1, 2 * RENEW_S));
+
+        let mut wall_s = 3 * RENEW_S;
+        let mut answer = |status, wait_s| {
+            wall_s += wait_s;
+            let request = apns.post("http://127.0.0.1:0".into(), wall_s).unwrap().build().unwrap();
+            let json = json!({ "reason": "InvalidProviderToken" });
+            match status {
+                200 => apns.note_taken(request.headers()),
+                _ => _ = apns.judge(&Answer { status, asked: None, json }, wall_s),
+            }
+            apns.credentials.lock().signer.key_id.clone()
+        };
+        assert_eq!(answer(200, 0), "KEY0000002");
+        // Apple refuses the good pair now and then, while the files have one bad pair after the other.
+        for bad in 3..6 {
+            write(bad, bad);
+            assert_eq!(answer(403, REFUSED_RENEW_S), format!("KEY000000{bad}"));
+            assert_eq!(answer(403, REFUSED_RENEW_S), "KEY0000002");
+        }
     }
 
     #[tokio::test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kinfold_core::{PhonePush, PushFate, PushReason, PushRefusal, PushToken};
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
+use reqwest::header::HeaderMap;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -41,6 +42,9 @@ pub trait Provider: Send + Sync + 'static {
         content: Content,
         wall_s: u64,
     ) -> impl Future<Output = Result<RequestBuilder, Failure>> + Send;
+
+    /// It has taken a push that had these headers.
+    fn note_taken(&self, _: &HeaderMap) {}
 
     /// What an answer other than a 2xx means.
     fn judge(&self, answer: &Answer, wall_s: u64) -> Failure;
@@ -190,9 +194,13 @@ impl<P: Provider> Sender<P> {
         if !queued.may_leave() {
             return Ok(());
         }
+        let sent = request.try_clone().and_then(|it| it.build().ok());
         queued.fate = PushFate::Unknown;
         match web::send(request).await {
-            Ok(Answer { status: 200..300, .. }) => queued.fate = PushFate::Delivered,
+            Ok(Answer { status: 200..300, .. }) => {
+                queued.fate = PushFate::Delivered;
+                sent.inspect(|it| self.provider.note_taken(it.headers()));
+            }
             Ok(answer) => return Err(self.provider.judge(&answer, wall_s)),
             Err(silence) => {
                 let fate = if silence.may_have_left { PushFate::Unknown } else { UNDELIVERED };
