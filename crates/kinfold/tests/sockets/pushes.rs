@@ -8,6 +8,7 @@ use kinfold::{Phone, UrgentMail};
 use serde_json::Value;
 
 use crate::cluster::{Cluster, eventually, found, save};
+use crate::relays::get;
 
 /// Each request's headers and body.
 type Requests = Arc<Mutex<Vec<(String, Value)>>>;
@@ -41,7 +42,11 @@ fn service(statuses: &'static [u16]) -> (String, Requests) {
 
 /// An owner that is online, and guardians that have never been.
 async fn waiting_save(mail: UrgentMail) -> (Cluster, Phone, Vec<Phone>) {
-    let cluster = Cluster::start_with(1, |options| options.urgent_mail = Some(mail.clone())).await;
+    let cluster = Cluster::start_with(1, |options| {
+        options.urgent_mail = Some(mail.clone());
+        options.metrics = Some((Ipv4Addr::LOCALHOST, 0).into());
+    })
+    .await;
     let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
     for guardian in &guardians {
         guardian.disconnect().await.unwrap();
@@ -118,4 +123,20 @@ async fn the_command_runs_once_for_each_push() {
         async || std::fs::read_to_string(&log).ok().filter(|text| text.lines().count() >= 3);
     let logged = eventually("three runs", three).await;
     assert_eq!(guardians.iter().filter(|it| logged.contains(&it.key().to_string())).count(), 3);
+}
+
+#[tokio::test]
+async fn a_push_that_takes_two_ways_is_not_counted_as_delivered_if_one_fails() {
+    let (url, _requests) = service(&[400; 64]);
+    let mail = UrgentMail { url: Some(url), command: vec!["true".into()], ..UrgentMail::default() };
+    let (cluster, _ann, _guardians) = waiting_save(mail).await;
+    let delivered = eventually("the pushes to end", async || {
+        let page = get(cluster.relays[0].metrics_address().unwrap(), "/metrics").await;
+        let [planned, delivered, dropped] = ["planned", "delivered", "dropped"].map(|name| {
+            let name = format!("kinfold_pushes_{name}_total ");
+            page.lines().find_map(|it| it.strip_prefix(&name)?.parse::<u32>().ok()).unwrap()
+        });
+        (dropped >= 3 && delivered + dropped >= planned).then_some(delivered)
+    });
+    assert_eq!(delivered.await, 0);
 }

@@ -32,7 +32,8 @@ pub struct Planned {
     pub push: PhonePush,
     pub desk: Arc<Desk>,
     planned_ms: u64,
-    fate: Mutex<PushFate>,
+    /// The least and the greatest fate that it has had on any of its ways.
+    fates: Mutex<Option<(PushFate, PushFate)>>,
 }
 
 /// A push in one queue.
@@ -44,7 +45,7 @@ pub struct Queued {
 
 impl Desk {
     pub fn admit(self: &Arc<Self>, push: PhonePush, planned_ms: u64) -> Arc<Planned> {
-        Arc::new(Planned { push, desk: self.clone(), planned_ms, fate: UNDELIVERED.into() })
+        Arc::new(Planned { push, desk: self.clone(), planned_ms, fates: None.into() })
     }
 }
 
@@ -77,15 +78,22 @@ impl Planned {
     }
 
     pub fn note(&self, fate: PushFate) {
-        let mut best = self.fate.lock();
-        *best = fate.max(*best);
+        let mut fates = self.fates.lock();
+        let (least, greatest) = fates.unwrap_or((fate, fate));
+        *fates = Some((least.min(fate), greatest.max(fate)));
     }
 }
 
 impl Drop for Planned {
     fn drop(&mut self) {
-        let Desk { waking, clock, .. } = &*self.desk;
-        waking.report(self.push.clone(), *self.fate.get_mut(), clock.monotonic_ms());
+        let Desk { waking, clock, counts } = &*self.desk;
+        let (least, fate) = self.fates.get_mut().unwrap_or((UNDELIVERED, UNDELIVERED));
+        // It counts once, and so that a way that has failed shows beside one that works.
+        let Counts { pushes_delivered, pushes_dropped, push_tokens_dead, .. } = &**counts;
+        let count = if least == PushFate::Delivered { pushes_delivered } else { pushes_dropped };
+        count.fetch_add(1, Relaxed);
+        push_tokens_dead.fetch_add(matches!(fate, PushFate::Dead { .. }).into(), Relaxed);
+        waking.report(self.push.clone(), fate, clock.monotonic_ms());
     }
 }
 
@@ -99,11 +107,6 @@ impl Deref for Queued {
 
 impl Drop for Queued {
     fn drop(&mut self) {
-        let Counts { pushes_delivered, pushes_dropped, push_tokens_dead, .. } = &*self.desk.counts;
-        let count =
-            if self.fate == PushFate::Delivered { pushes_delivered } else { pushes_dropped };
-        count.fetch_add(1, Relaxed);
-        push_tokens_dead.fetch_add(matches!(self.fate, PushFate::Dead { .. }).into(), Relaxed);
         self.planned.note(self.fate);
     }
 }
