@@ -135,6 +135,16 @@ impl Node {
         })
     }
 
+    /// Whether it is known that no later save of the same log is acknowledged before this one: the phone holds it, and the
+    /// log has not forked.
+    pub fn precedes_rest_of_log(&mut self, save: &Head) -> bool {
+        let precedes = |node: &mut Self, journal: &mut Journal| {
+            let branches = journal.branches().filter(|(_, it)| it.tip.log == save.log);
+            Ok(branches.count() == 1 && journal.find(&mut node.env.rows, save)?.is_some())
+        };
+        self.env.own().and_then(|id| self.with(id, precedes)).unwrap_or(false)
+    }
+
     /// Binds the view that this wake has brought, so that reading it takes no room on the disk (R14).
     pub(super) fn bind_brought_view(&mut self) -> Result<()> {
         let is_brought = std::mem::take(&mut self.state.has_new_view);

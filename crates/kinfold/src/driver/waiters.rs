@@ -52,7 +52,7 @@ type Reply<T> = oneshot::Sender<Result<T>>;
 /// future was dropped are swept out as the lists grow.
 #[derive(Default)]
 pub struct Waiters {
-    /// By log and place, because a log's saves are acknowledged in order.
+    /// By log and place, because a log's saves are acknowledged in order, unless it has forked.
     saves: BTreeMap<LogId, BTreeMap<Head, Vec<Reply<SaveState>>>>,
     /// Saves added since the last sweep, and how many that left.
     added: usize,
@@ -162,14 +162,18 @@ impl Waiters {
             return Ok(());
         }
         for saves in self.saves.values_mut() {
-            while let Some(first) = saves.first_entry() {
-                let state = match node.save_state(first.key()) {
+            let mut decided = Vec::new();
+            for save in saves.keys() {
+                match node.save_state(save) {
+                    Ok(SaveState::Pending) if !node.precedes_rest_of_log(save) => {}
                     Ok(SaveState::Pending) | Err(Error::Busy(_)) => break,
                     Err(Error::Disk(error)) => return Err(error),
-                    state => state,
-                };
-                answers
-                    .extend(first.remove().into_iter().map(|reply| answer(reply, state.clone())));
+                    state => decided.push((*save, state)),
+                }
+            }
+            for (save, state) in decided {
+                let replies = saves.remove(&save).into_iter().flatten();
+                answers.extend(replies.map(|reply| answer(reply, state.clone())));
             }
         }
         let known = if self.operations.is_empty() { Vec::new() } else { node.operations() };

@@ -2,9 +2,36 @@
 
 use std::sync::{Arc, Mutex};
 
-use kinfold::{Busy, Error, Event, Hook, OperationState, Phone, SaveState, Scope};
+use kinfold::{
+    Busy, Error, Event, Head, Hook, Operation, OperationState, Phone, Role, SaveState, Scope,
+};
 
 use crate::cluster::*;
+
+/// A save of the same log that never comes stands for one on another branch of a fork.
+#[tokio::test]
+async fn a_wait_for_a_save_is_not_held_up_by_one_for_a_save_that_it_does_not_follow() {
+    let cluster = Cluster::start(1).await;
+    let (ann, guardians, _) = cluster.family().await;
+    let tablet = cluster.phone("tablet").await;
+    let acceptance = tablet.accept(&ann.invite(Role::Device).await.unwrap()).await.unwrap();
+    ann.admit(&acceptance).await.unwrap();
+    tablet.connect().await.unwrap();
+    let adding = ann.propose(Operation::AddDevice(tablet.key())).await.unwrap();
+    soon(ann.wait_operation(adding)).await.unwrap();
+    let first = save(&tablet, "first", b"one").await;
+    for guardian in &guardians {
+        guardian.disconnect().await.unwrap();
+    }
+    let second = tablet.put(&"second".into(), b"two").await.unwrap();
+    let beside = Head { seq: first.seq, ..second };
+    // Each call is made in its turn, so both wait before any guardian is back.
+    tokio::select! {
+        biased;
+        state = ann.wait_acknowledged(&beside) => panic!("{state:?}"),
+        _ = async { tokio::join!(biased; acknowledged(&ann, second), connect(&guardians)) } => {}
+    }
+}
 
 #[tokio::test]
 async fn two_guardians_acknowledge_nothing_and_a_third_everything() {
