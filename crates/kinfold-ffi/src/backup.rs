@@ -14,6 +14,8 @@ pub struct BackupSummary {
     pub values: u64,
     /// Their lengths together.
     pub bytes: u64,
+    /// Of a backup that was just made: the phone lacked saves that it knew of, so values may be old or missing.
+    pub may_be_outdated: bool,
 }
 
 /// A new key for backups. Have its owner print it, or keep it in a password manager.

@@ -25,14 +25,7 @@ pub const VERSION_DIGITS: usize = 12;
 
 /// Why reads may lack some of the saves that this phone knows of, if they may.
 pub fn why_outdated(phone: &mut Client) -> Result<Option<&'static str>> {
-    let status = journal_of(phone, None)?;
-    let large = status.large_values_wait.then_some("large values wait for an unmetered link");
-    let keys = match status.phase {
-        kinfold::Phase::Removed => "this phone was removed before it had the keys to some saves",
-        _ => "new saves wait for a sync to bring their keys",
-    };
-    let parked = status.parked_saves_wait.then_some("saves behind damage wait for a sync");
-    Ok(large.or(status.keys_wait.then_some(keys)).or(parked))
+    Ok(journal_of(phone, None)?.why_outdated())
 }
 
 pub fn hint_if_outdated(phone: &mut Client, globals: &Globals) -> Result<()> {

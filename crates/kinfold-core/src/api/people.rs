@@ -339,6 +339,19 @@ pub struct Status {
     pub deleting_s: Option<u64>,
 }
 
+impl Status {
+    /// Why reads may lack some of the saves that this phone knows of, if they may.
+    pub fn why_outdated(&self) -> Option<&'static str> {
+        let large = self.large_values_wait.then_some("large values wait for an unmetered link");
+        let keys = match self.phase {
+            Phase::Removed => "this phone was removed before it had the keys to some saves",
+            _ => "new saves wait for a sync to bring their keys",
+        };
+        let parked = self.parked_saves_wait.then_some("saves behind damage wait for a sync");
+        large.or(self.keys_wait.then_some(keys)).or(parked)
+    }
+}
+
 /// Where a phone stands in a journal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -20,4 +20,6 @@ pub struct BackupSummary {
     pub values: u64,
     /// Their lengths together.
     pub bytes: u64,
+    /// Of a backup that was just made: the phone lacked saves that it knew of, so values may be old or missing.
+    pub may_be_outdated: bool,
 }

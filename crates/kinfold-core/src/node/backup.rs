@@ -31,12 +31,13 @@ pub struct Backup {
     /// How many chunks of the first of those are written.
     chunks: u64,
     failed: Option<Error>,
+    may_be_outdated: bool,
 }
 
 impl Backup {
     /// What the pieces so far hold.
     pub fn summary(&self) -> BackupSummary {
-        self.writer.summary()
+        BackupSummary { may_be_outdated: self.may_be_outdated, ..self.writer.summary() }
     }
 }
 
@@ -44,16 +45,27 @@ impl Node {
     /// Starts a backup of each key's preferred value. `replaced` is the file whose place it will take, or
     /// its first [`BACKUP_START_BYTES`](crate::BACKUP_START_BYTES), and is empty if there is none.
     pub fn begin_backup(&mut self, key: &BackupKey, replaced: &[u8]) -> Result<Backup> {
-        self.reading(|node, journal| {
+        let backup = self.reading(|node, journal| {
             if !replaced.is_empty() {
                 node.check_may_replace(journal, Source::read(key, replaced))?;
             }
             let (mut writer, tips) = (Writer::new(key), tips_of(journal));
             let source = Source { salt: node.env.rng.bytes(), tips: tips.clone() };
             writer.add(&Page::First { source, made_s: node.env.now.wall_s })?;
-            let (after, listed, chunks, failed) = Default::default();
-            Ok(Backup { journal: journal.id, tips, writer, after, listed, chunks, failed })
-        })
+            let (after, listed, chunks, failed, may_be_outdated) = Default::default();
+            Ok(Backup {
+                journal: journal.id,
+                tips,
+                writer,
+                after,
+                listed,
+                chunks,
+                failed,
+                may_be_outdated,
+            })
+        })?;
+        let may_be_outdated = self.status(backup.journal)?.why_outdated().is_some();
+        Ok(Backup { may_be_outdated, ..backup })
     }
 
     /// The next bytes of the file, or `None` past its end. After an error, the backup only repeats it.

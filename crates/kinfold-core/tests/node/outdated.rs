@@ -16,6 +16,9 @@ fn a_metered_device_says_that_its_values_may_be_outdated_until_the_large_ones_ha
     let is_flagged = |world: &mut World| {
         let versions = world.call(SECOND, |node| node.get(&"photo".into(), Scope::Latest)).unwrap();
         assert_eq!(world.status(SECOND).large_values_wait, versions[0].may_be_outdated);
+        let key = BackupKey::generate(&mut crypto::Rng::new([1; 32]));
+        let backup = world.call(SECOND, |node| node.begin_backup(&key, &[])).unwrap();
+        assert_eq!(backup.summary().may_be_outdated, versions[0].may_be_outdated);
         versions[0].may_be_outdated
     };
     meter(&mut world, SECOND, true);
