@@ -7,6 +7,7 @@ mod door;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -29,7 +30,12 @@ async fn main() -> Result<()> {
         (Arc::new(Door::new(audience, relays)), TcpListener::bind(listen).await?);
     println!("listening on {}", listener.local_addr()?);
     loop {
-        let (stream, door) = (TokioIo::new(listener.accept().await?.0), door.clone());
+        // A caller may have left already, or all files may be in use for now.
+        let Ok((stream, _)) = listener.accept().await.inspect_err(|why| eprintln!("{why}")) else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let (stream, door) = (TokioIo::new(stream), door.clone());
         let service = service_fn(move |request| respond(door.clone(), request));
         tokio::spawn(http1::Builder::new().serve_connection(stream, service));
     }
