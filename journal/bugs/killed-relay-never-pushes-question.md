@@ -21,5 +21,4 @@ A mark is left if it is from before a lone relay's start, or is a minute old.
 `a_restart_pushes_nobody_who_has_seen_the_request` guards against the first cure's harm.
 
 **Cost.** One more commit for each statement that asks a question, and one more row read for each comparison. After such a crash the push waits for a member's next wake or the sweep, and a phone that has seen the question can get it.
-A save's silent pushes have no mark: they are still lost in that moment, until the journal's next save or receipt.
-`known_issue_a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians` shows that.
+Silent pushes have [a mark of their own](crash-after-a-save-wakes-nobody.md).

@@ -12,7 +12,7 @@ A phone that has had no push for two hours gets both within about a minute, unle
 ## Visible pushes
 
 If the provider's answer leaves open whether it took a question, the relay tries again, after a wait that doubles up to an hour. Each try replaces the last on the phone, and all count as one.
-A mailbox stores a mark with each question, until the phones' records have it. If the relay crashes in between, a member's next wake or the sweep finds the mark, and the pushes are planned then.
+A mailbox stores a mark with all news that wakes a phone, until the phones' records have it. If the relay crashes in between, a member's next wake or the sweep finds the mark, and the pushes are planned then.
 
 A question had better come twice than late, so the second of a journal's two separate mailboxes shows it at once too if:
 

@@ -274,6 +274,8 @@ pub(crate) const REGISTRATION_BYTES_MAX: usize = PUSH_TOKEN_BYTES_MAX + 512;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.
 pub const PUSH_NOTES_MAX: usize = 1 << 18;
+/// The phones for which a relay keeps the order of the last change of token, about 80 bytes each. It then starts afresh.
+pub(crate) const PUSH_ORDERS_MAX: usize = 1 << 16;
 /// What a relay of a cell may have written to another about pushes, and that one has yet to read. Past it, the two meet anew.
 pub const PUSH_LETTER_BYTES_MAX: u64 = 16 << 20;
 /// The most journals that a guardian's record names as waiting for its receipt. Past that, it is pushed

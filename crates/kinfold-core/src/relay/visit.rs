@@ -151,7 +151,7 @@ impl Visit {
 
     /// Takes one frame. A malformed one ends the visit.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
-        self.presence.iter_mut().for_each(|it| it.note_frame(&mut self.session, now.monotonic_ms));
+        self.presence.iter_mut().for_each(|it| it.note_frame(&mut self.session, now));
         self.counters.frames_received += 1;
         self.counters.bytes_received += frame.len() as u64;
         let offset = self.session.arrived_bytes();

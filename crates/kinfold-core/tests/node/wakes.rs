@@ -368,8 +368,7 @@ fn send_pushes(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "no push after the crash")]
-fn known_issue_a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians() {
+fn a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians() {
     // The first fault comes too late to strike.
     for after in [u32::MAX].into_iter().chain(0..20) {
         let mut world = World::new(1);

@@ -10,6 +10,7 @@ mod cell;
 #[cfg(test)]
 mod model;
 mod needs;
+mod order;
 mod plan;
 mod question;
 mod record;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::budget::PushBudget;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use self::cell::fuzzing as letters;
+use self::order::Orders;
 use self::plan::Plan;
 pub use self::question::MailboxRank;
 use self::record::{Change, Sent};
@@ -52,6 +54,8 @@ pub struct Waking {
     notes: Mutex<Vec<Note>>,
     marked: Mutex<Vec<Marked>>,
     plan: Mutex<Plan>,
+    /// Links and the plan share it. No other lock is taken under it.
+    orders: Arc<Mutex<Orders>>,
     /// On a relay of a cell. It is locked after the plan.
     shared: Mutex<Option<cell::Shared>>,
     /// A count from the plan, which is locked while the store is waited for.
@@ -149,12 +153,7 @@ pub(super) struct Note {
 enum Event {
     /// Frames have come on a link.
     Heard(Arc<Heard>),
-    /// The phone has sent this, on a link that waits for the answer.
-    Register(
-        Box<Registration>,
-        Weak<Inbox>,
-        #[expect(dead_code, reason = "it counts until dropped")] Option<Share>,
-    ),
+    Register(Box<Registering>),
     Change(Change),
     /// A mailbox in another cell has known the phone as a member.
     Member,
@@ -165,6 +164,15 @@ enum Event {
     },
     /// No twin has taken the record that the last look has written.
     Unconfirmed,
+}
+
+/// What a phone has sent, on a link that waits for the answer.
+struct Registering {
+    new: Registration,
+    order: u64,
+    inbox: Weak<Inbox>,
+    /// It counts until dropped.
+    _share: Option<Share>,
 }
 
 /// When a link's last frame came. A busy link has one note at a time.
@@ -180,6 +188,8 @@ pub(super) struct Presence {
     heard: Arc<Heard>,
     /// Until it has been sent.
     book: Option<[u8; 4]>,
+    /// That of the next registration, from then on.
+    order: u64,
 }
 
 impl PushReason {
@@ -193,7 +203,8 @@ impl Waking {
     /// `seed` should differ for each start, and among the relays of a service.
     pub fn new(budget: PushBudget, mut ways: PushWays, seed: u32) -> Arc<Self> {
         let (takes_tokens, rank) = (ways.by_token.is_some(), ways.rank.take());
-        let plan = Mutex::new(Plan::new(budget, ways, seed));
+        let plan = Plan::new(budget, ways, seed);
+        let (orders, plan) = (plan.orders.clone(), Mutex::new(plan));
         let (notes, marked, shared) = Default::default();
         Arc::new(Self {
             id: seed,
@@ -202,6 +213,7 @@ impl Waking {
             notes,
             marked,
             plan,
+            orders,
             shared,
             phones: 0.into(),
         })
@@ -263,7 +275,7 @@ impl Mailboxes {
 
     /// Stores all notes and plans no push. Call it before the relay stops.
     pub fn close_pushes(&self, now: Time) -> Result<()> {
-        // A relay of a cell stores notes only with a twin. Its marks and its twins see to the questions.
+        // A relay of a cell stores notes only with a twin. Its marks see to the rest.
         if self.twins.is_some() {
             return Ok(());
         }
@@ -290,12 +302,16 @@ impl Presence {
         let waking = relay.waking.get()?.clone();
         let life = (relay.depot.stint(), relay.generation());
         let book = || Hash::of("kinfold 1 book of tokens", &life).0.as_chunks().0[0];
-        Some(Self { book: waking.takes_tokens.then(book), waking, heard: Arc::default() })
+        Some(Self { book: waking.takes_tokens.then(book), waking, heard: Arc::default(), order: 0 })
     }
 
     /// Notes a frame. The answer to the first says that this relay takes tokens, if it does.
-    pub fn note_frame(&mut self, session: &mut Session, now_ms: u64) {
-        self.book.take().inspect(|&book| session.send_general(&Message::TakesTokens { book }));
+    pub fn note_frame(&mut self, session: &mut Session, now: Time) {
+        if let Some(book) = self.book.take() {
+            self.order = lock(&self.waking.orders).first_on_link(session.peer, now);
+            session.send_general(&Message::TakesTokens { book });
+        }
+        let now_ms = now.monotonic_ms;
         self.heard.at_ms.store(now_ms, SeqCst);
         if !self.heard.is_noted.swap(true, SeqCst) {
             let event = Event::Heard(self.heard.clone());
@@ -308,17 +324,31 @@ impl Presence {
     /// Takes the token of `phone`, which must be the key that the link has proved. The note outlasts the link, so it has
     /// a share of its own. With no room for that, the phone gets no answer, and says it again in its next wake.
     pub fn register(
-        &self,
+        &mut self,
         (phone, inbox): (PeerKey, &Arc<Inbox>),
-        new: Box<Registration>,
+        new: Registration,
         budget: &Arc<Budget>,
         at_ms: u64,
     ) {
         if budget.admits(REGISTRATION_BYTES_MAX, Claim::Large) {
-            let share = Some(budget.share(REGISTRATION_BYTES_MAX));
-            let event = Event::Register(new, Arc::downgrade(inbox), share);
+            let event = Event::Register(Box::new(Registering {
+                new,
+                order: self.order,
+                inbox: Arc::downgrade(inbox),
+                _share: Some(budget.share(REGISTRATION_BYTES_MAX)),
+            }));
+            self.order = self.order.saturating_add(1);
             self.waking.note([Note { phone, at_ms, event }]);
         }
+    }
+}
+
+#[cfg(any(test, feature = "fuzzing"))]
+impl Event {
+    /// A registration whose link has ended.
+    fn registering(serial: Serial, token: Option<PushToken>, order: u64) -> Self {
+        let new = Registration { serial, token };
+        Self::Register(Box::new(Registering { new, order, inbox: Weak::new(), _share: None }))
     }
 }
 

@@ -71,14 +71,15 @@ impl Waking {
         self.note_needs((journal, rows), needs, now)
     }
 
-    /// Notes the open questions again, if a relay has died between storing one and planning its pushes.
+    /// Notes again whom the journal waits for, if a relay has died between storing news and planning its pushes.
     pub(in crate::relay) fn note_unplanned(
         self: &Arc<Self>,
         (journal, rows): (&Journal, &mut Rows),
         now: Time,
     ) -> Result<Option<Post>> {
         if !self.take_stale_mark(rows, now)? {
-            return Ok(None);
+            let has_wishes = self.has_stale_wishes(rows, now)?;
+            return has_wishes.then(|| self.post((journal, rows), now, Vec::new())).transpose();
         }
         let (open, mut all) = (Section::of(journal.epoch.number), Vec::new());
         for slot in journal.root.recent.iter().map(|item| item.slot) {

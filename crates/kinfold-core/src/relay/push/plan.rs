@@ -2,15 +2,18 @@
 //! one is due, and store it. A look whose record is not stored has had no effect, and is made again.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, Weak};
 
 use super::budget::Pace;
+use super::order::Orders;
 use super::record::{Change, Kind, Need, Record};
 use super::round::Round;
 use super::timing::{Next, Timing};
-use super::{Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns};
-use crate::relay::{Alone, Inbox};
+use super::{
+    Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Registering, Turns,
+};
+use crate::relay::{Alone, Inbox, lock};
 use crate::timers::Timers;
 use crate::wire::{Registration, Serial};
 use crate::{PeerKey, PushRefusal, Result, Time};
@@ -30,6 +33,7 @@ pub(super) struct Plan {
     pub id: u32,
     /// What turns a monotonic time into a record's.
     offset_ms: Option<i64>,
+    pub orders: Arc<Mutex<Orders>>,
     takes_strangers: bool,
     /// The notes that are not yet in the store, or not for good.
     held: BTreeMap<PeerKey, Vec<Note>>,
@@ -46,6 +50,8 @@ pub(super) struct Plan {
 /// What a look begins with.
 pub(super) struct Found {
     pub record: Record,
+    /// The order of the registration that has last set or removed the token, if that is stored.
+    pub token_order: u64,
     /// No silent push may be planned before this, since the record may lack some.
     pub barred_ms: u64,
     /// How long after a push is due this relay steps in, if another has the timer. Without this, it leaves it to that one.
@@ -61,8 +67,8 @@ pub(super) struct Look {
     pub notes: Vec<Note>,
     /// When the phone was last heard, by those.
     pub heard_ms: Option<u64>,
-    /// Whether the phone has removed its token, and that may be noted even where there is none.
-    pub removes_token: bool,
+    /// The order of the registration that has set or removed the token. A removal may count even where there is none.
+    pub token_order: Option<u64>,
     pub push: Option<PhonePush>,
     next: Option<Next>,
     answer: Answer,
@@ -86,7 +92,7 @@ pub(super) enum Occasion {
 
 impl Plan {
     pub fn new(budget: PushBudget, ways: PushWays, id: u32) -> Self {
-        let (held, looks, due, round) = Default::default();
+        let (orders, held, looks, due, round) = Default::default();
         let (pace, offset_ms, takes_strangers) = (Pace::new(&budget), None, false);
         let (spent_us, strangers_ms) = (0, 0);
         Self {
@@ -95,6 +101,7 @@ impl Plan {
             ways,
             id,
             offset_ms,
+            orders,
             takes_strangers,
             held,
             looks,
@@ -110,6 +117,7 @@ impl Plan {
         let offset = |at_ms: u64| at_ms.min(1 << 60).cast_signed() - now.monotonic_ms.cast_signed();
         let wall = offset(now.wall_s.saturating_mul(1000));
         self.offset_ms = cell_ms.map(offset).or(self.offset_ms).or(Some(wall));
+        lock(&self.orders).offset_ms = self.offset_ms;
         self.takes_strangers = takes_strangers;
     }
 
@@ -123,8 +131,8 @@ impl Plan {
         [due_ms, self.looks.next(), Some(self.round.next_ms)].into_iter().flatten().min()
     }
 
-    pub fn holds_question_for(&self, phone: PeerKey) -> bool {
-        self.held.get(&phone).is_some_and(|notes| notes.iter().any(Note::is_question))
+    pub fn holds_want_for(&self, phone: PeerKey) -> bool {
+        self.held.get(&phone).is_some_and(|notes| notes.iter().any(Note::is_wanted))
     }
 
     pub fn hold(&mut self, note: Note) {
@@ -133,6 +141,9 @@ impl Plan {
         }
         self.looks.arm(note.phone, note.look_ms(&self.pace));
         let notes = self.held.entry(note.phone).or_default();
+        if note.order().is_some() && notes.iter().any(|old| old.order() > note.order()) {
+            return;
+        }
         notes.extract_if(.., |old| note.replaces(old)).for_each(|old| old.let_go());
         if notes.len() >= PHONE_NOTES_MAX {
             let is_minor = |it: &Note| matches!(it.need(), Some(Need::Receipt { .. }));
@@ -198,8 +209,13 @@ impl Plan {
             };
             // No other relay has a timer, even for a record that was written before this start.
             let standby_ms = Some(self.pace.grace_ms);
-            let found =
-                Found { record: Record::read(&from), barred_ms: 0, standby_ms, vouching_ms: 0 };
+            let found = Found {
+                record: Record::read(&from),
+                token_order: 0,
+                barred_ms: 0,
+                standby_ms,
+                vouching_ms: 0,
+            };
             let (look, record) = self.look(phone, found, occasion, turns, now_ms);
             looks.push(look);
             changed.extend(Some((phone, record.bytes())).filter(|(_, to)| *to != from));
@@ -219,7 +235,7 @@ impl Plan {
             phone,
             notes,
             heard_ms,
-            removes_token: false,
+            token_order: None,
             push: None,
             next: None,
             answer: Answer::None,
@@ -235,11 +251,11 @@ impl Plan {
         turns: Turns,
         monotonic_ms: u64,
     ) -> (Look, Record) {
-        let Found { mut record, barred_ms, standby_ms, vouching_ms } = found;
+        let Found { mut record, token_order, barred_ms, standby_ms, vouching_ms } = found;
         let (from, now_ms) = (record.bytes(), self.dated(monotonic_ms));
         record.forget_old(now_ms, &self.pace);
         let mut look = self.begin_look(phone);
-        self.work_in_notes(&mut record, &mut look, vouching_ms, monotonic_ms);
+        self.work_in_notes((&mut record, token_order), &mut look, vouching_ms, monotonic_ms);
 
         let has_token = record.token().is_some_and(|token| self.ways.check(token).is_ok());
         if !has_token && !self.ways.wakes_by_key {
@@ -279,7 +295,7 @@ impl Plan {
 
     fn work_in_notes(
         &mut self,
-        record: &mut Record,
+        (record, token_order): (&mut Record, u64),
         look: &mut Look,
         vouching_ms: u64,
         now_ms: u64,
@@ -290,18 +306,34 @@ impl Plan {
         for Note { at_ms, event, .. } in &look.notes {
             match event {
                 Event::Change(change) => record.change(change, self.dated(*at_ms), &self.pace),
-                Event::Register(new, inbox, _) => {
+                Event::Register(registering) => {
+                    let Registering { new, order, inbox, .. } = &**registering;
+                    let is_repeat = record.has_taken(new);
+                    // Every wake repeats the token, which need not be remembered.
+                    let is_in_order = (is_repeat && new.token.is_some())
+                        || lock(&self.orders).admit(
+                            look.phone,
+                            *order,
+                            token_order,
+                            self.dated(now_ms),
+                        );
+                    if !is_repeat && !is_in_order {
+                        inbox.upgrade().inspect(|it| it.evict());
+                        continue;
+                    }
                     let is_member = is_vouched || inbox.upgrade().is_some_and(|it| it.is_member());
-                    look.removes_token = new.token.is_none()
-                        && (is_member
-                            || record.registered.is_some()
-                            || self.admit_stranger(*at_ms));
+                    let had_token = record.registered.is_some();
                     look.answer = match self.register(record, new, is_member, *at_ms) {
                         Err(PushRefusal::NoRoom) if now_ms < at_ms + vouching_ms => {
                             Answer::PutOff(at_ms + vouching_ms)
                         }
                         result => Answer::Given(inbox.clone(), new.serial, result.err()),
                     };
+                    let counts = match had_token || record.registered.is_some() {
+                        true => !is_repeat,
+                        false => new.token.is_none() && (is_member || self.admit_stranger(*at_ms)),
+                    };
+                    look.token_order = counts.then_some(*order);
                 }
                 Event::Member => record.note_member(),
                 Event::Heard(_) | Event::PassedOn { .. } | Event::Unconfirmed => {}
@@ -398,6 +430,10 @@ impl Note {
         matches!(self.need(), Some(Need::Question(_)))
     }
 
+    pub(super) fn is_wanted(&self) -> bool {
+        matches!(self.event, Event::Change(Change::Wanted { .. }))
+    }
+
     /// When it should be stored.
     fn look_ms(&self, pace: &Pace) -> u64 {
         match &self.event {
@@ -420,7 +456,7 @@ impl Note {
 
     fn replaces(&self, old: &Self) -> bool {
         match (&self.event, &old.event) {
-            (Event::Heard(new), Event::Heard(old)) => std::sync::Arc::ptr_eq(new, old),
+            (Event::Heard(new), Event::Heard(old)) => Arc::ptr_eq(new, old),
             (Event::Register(..), Event::Register(..))
             | (Event::Member, Event::Member)
             | (Event::Unconfirmed, Event::Unconfirmed) => true,
@@ -429,7 +465,11 @@ impl Note {
         }
     }
 
-    fn need(&self) -> Option<Need> {
+    fn order(&self) -> Option<u64> {
+        if let Event::Register(it) = &self.event { Some(it.order) } else { None }
+    }
+
+    pub(super) fn need(&self) -> Option<Need> {
         match self.event {
             Event::Change(Change::Wanted { need, .. } | Change::Unwanted(need)) => Some(need),
             _ => None,

@@ -177,6 +177,14 @@ impl Record {
             && (question.is_repeat() || !self.registered.as_ref().is_some_and(is_alone))
     }
 
+    /// Whether it is as `new` would have it.
+    pub fn has_taken(&self, new: &Registration) -> bool {
+        match &self.registered {
+            Some(it) => new.token.is_some() && it.serial.is(new.serial),
+            None => new.token.is_none(),
+        }
+    }
+
     pub fn register(
         &mut self,
         new: &Registration,

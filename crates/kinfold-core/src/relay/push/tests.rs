@@ -47,11 +47,7 @@ fn token(serial: u32) -> Option<PushToken> {
 }
 
 fn registers(serial: u32) -> Event {
-    Event::Register(
-        Box::new(Registration { serial: Serial(serial), token: token(serial) }),
-        Weak::new(),
-        None,
-    )
+    Event::registering(Serial(serial), token(serial), Serial(serial).marked(false).0.into())
 }
 
 #[test]
@@ -257,6 +253,18 @@ fn a_late_word_that_a_token_is_dead_drops_no_newer_one() {
         relay.pushes(6..7);
         relay.waking().report(push, PushFate::Dead { for_ms }, 7_000);
         assert_eq!(relay.pushes(7..HOUR_S)[0].1.token, kept);
+    }
+}
+
+#[test]
+fn a_registration_from_an_earlier_link_overwrites_no_later_one() {
+    for (later, gap_s) in [None, token(2)].into_iter().flat_map(|it| [(it.clone(), 0), (it, 1)]) {
+        let relay = lone();
+        relay.note(0, 0, Event::registering(Serial(2), later.clone(), 2));
+        relay.pushes(0..gap_s);
+        relay.note(0, gap_s, registers(1));
+        relay.note(0, gap_s, wanted(Need::Agreement));
+        assert_eq!(relay.pushes(gap_s..10)[0].1.token, later);
     }
 }
 

@@ -126,13 +126,13 @@ impl Visit {
         }
         let Some(id) = batch.id else {
             for message in batch.messages {
-                match (message, &self.presence) {
+                match (message, &mut self.presence) {
                     (Message::Seek(from), _) => {
                         self.relay.answer_seek(&mut self.session, from, now)?
                     }
                     (Message::Register(new), Some(presence)) => {
                         let link = (self.session.peer, &self.inbox);
-                        presence.register(link, new, &self.relay.budget, now.monotonic_ms)
+                        presence.register(link, *new, &self.relay.budget, now.monotonic_ms)
                     }
                     _ => {}
                 }

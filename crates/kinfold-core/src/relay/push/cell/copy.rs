@@ -16,9 +16,11 @@ const EMPTY_MS: u64 = 31 * 24 * 3_600_000;
 pub(super) struct Copy {
     /// Each write raises it.
     number: u64,
-    /// When it was last written, when its token was last set or removed, and when the phone was last heard.
+    /// When it was last written.
     written_ms: u64,
-    token_ms: u64,
+    /// The order of the registration that has last set or removed its token.
+    pub token_order: u64,
+    /// When the phone was last heard.
     heard_ms: u64,
     pub record: Record,
 }
@@ -46,28 +48,25 @@ impl Copy {
         if is_expired { Self::default() } else { self }
     }
 
-    /// The copy that follows a look. `sets_token` is false if only time can have changed the token.
+    /// The copy that follows a look, in which a registration with `order` may have set or removed the token.
     pub fn written(
         &self,
         record: Record,
-        (sets_token, removes_token): (bool, bool),
+        order: Option<u64>,
         heard_ms: Option<u64>,
         now_ms: u64,
     ) -> Self {
-        // A restore or an import may yet bring the token that was removed.
-        let is_first_removal = removes_token && self.token_ms == 0;
-        if record.bytes() == self.record.bytes() && !is_first_removal {
+        // A removal counts where there is no token too: a late link, a restore or an import may yet bring one.
+        let is_changed = record.registered != self.record.registered;
+        let least = self.token_order.saturating_add(is_changed.into());
+        let token_order = order.map_or(self.token_order, |it| it.max(least));
+        if record.bytes() == self.record.bytes() && token_order == self.token_order {
             return self.clone();
         }
-        let is_new_token =
-            is_first_removal || (sets_token && record.registered != self.record.registered);
         Self {
             number: self.number.saturating_add(1),
             written_ms: now_ms,
-            token_ms: match is_new_token {
-                true => now_ms.max(self.token_ms.saturating_add(1)),
-                false => self.token_ms,
-            },
+            token_order,
             heard_ms: heard_ms.unwrap_or(0).max(self.heard_ms).min(now_ms),
             record,
         }
@@ -80,8 +79,11 @@ impl Copy {
         let (winner, loser) = if rank(self) >= rank(other) { (self, other) } else { (other, self) };
         let mut joined = winner.clone();
         let Record { registered, wants, sent, .. } = &mut joined.record;
-        if loser.token_ms > winner.token_ms || (winner.token_ms == 0 && registered.is_none()) {
-            (joined.token_ms, *registered) = (loser.token_ms, loser.record.registered.clone());
+        if loser.token_order > winner.token_order
+            || (winner.token_order == 0 && registered.is_none())
+        {
+            (joined.token_order, *registered) =
+                (loser.token_order, loser.record.registered.clone());
         }
         joined.heard_ms = winner.heard_ms.max(loser.heard_ms);
 
@@ -116,7 +118,7 @@ impl Copy {
 #[test]
 fn a_stored_copy_of_the_second_format_is_read() {
     let record = Record { quiet_ms: 7, planner: 8, ..Record::default() };
-    let copy = Copy { number: 3, written_ms: 4, token_ms: 5, heard_ms: 6, record };
+    let copy = Copy { number: 3, written_ms: 4, token_order: 5, heard_ms: 6, record };
     assert_eq!(Copy::read(&[2, 3, 4, 5, 6, 0, 0, 0, 0, 0, 0, 0, 7, 8]), copy);
 }
 
@@ -125,7 +127,7 @@ fn a_removal_outlasts_a_token_that_is_joined_in_later() {
     use crate::wire::{Registration, Serial};
     let (mut record, token) = (Record::default(), crate::PushToken::Fcm { token: "old".into() });
     record.register(&Registration { serial: Serial(1), token: Some(token) }, true, 5).unwrap();
-    let backup = Copy { number: 9, ..Copy::default().written(record, (true, false), None, 5) };
-    let removed = Copy::default().written(Record::default(), (true, true), None, 6);
+    let backup = Copy { number: 9, ..Copy::default().written(record, Some(5), None, 5) };
+    let removed = Copy::default().written(Record::default(), Some(6), None, 6);
     assert!(removed.join(&backup).record.registered.is_none());
 }

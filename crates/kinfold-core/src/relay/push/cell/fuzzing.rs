@@ -2,7 +2,7 @@
 //!
 //! They reach one relay of a running cell, on the real legs, while it has a push to plan.
 
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock};
 
 use super::super::record::{Change, Need};
 use super::super::{Event, Note, PushBudget, PushWays, Waking};
@@ -14,7 +14,7 @@ use crate::layout::{Layout, Plan};
 use crate::limits::{Limits, PARTITIONS};
 use crate::memory::MemoryDisk;
 use crate::relay::{Membership, RelayNode, TrunkOutput, TwinLane, TwinOutput, lock};
-use crate::wire::{Registration, Serial};
+use crate::wire::Serial;
 use crate::{PeerKey, PushFate, PushToken, Result, Time, Turns, samples};
 
 /// The three of the first cell, and one of the second. Each one's key repeats its number.
@@ -92,10 +92,7 @@ impl Service {
         (0..RELAYS).for_each(|one| (0..one).for_each(|other| service.link(one, other)));
         let token = Some(PushToken::Fcm { token: "token".into() });
         let wanted = Change::Wanted { need: Need::Agreement, is_spare: false, turns: None };
-        for event in [
-            Event::Register(Box::new(Registration { serial: Serial(1), token }), Weak::new(), None),
-            Event::Change(wanted),
-        ] {
+        for event in [Event::registering(Serial(1), token, 1), Event::Change(wanted)] {
             service.pass(0)?;
             service.waking(0).note([Note { phone: PHONE, at_ms: service.now.monotonic_ms, event }]);
         }

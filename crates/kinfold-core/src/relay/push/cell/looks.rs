@@ -35,8 +35,8 @@ enum Awaited {
 }
 
 impl Pending {
-    pub fn has_question(&self) -> bool {
-        self.look.notes.iter().any(Note::is_question)
+    pub fn has_want(&self) -> bool {
+        self.look.notes.iter().any(Note::is_wanted)
     }
 }
 
@@ -112,14 +112,14 @@ impl Turn<'_> {
         let (from, wait_ms) = (self.shelf.copy(phone)?.clone(), self.silent_wait_ms(phone));
         let found = Found {
             record: from.record.clone(),
+            token_order: from.token_order,
             barred_ms: if wait_ms == 0 { 0 } else { cell_ms + wait_ms },
             standby_ms: Some(self.plan.pace.grace_ms * (1 + self.own.site.index() as u64)),
             vouching_ms: self.plan.pace.settle_ms,
         };
         let (mut look, record) =
             self.plan.look(phone, found, occasion, turns, self.now.monotonic_ms);
-        let sets_token = look.notes.iter().any(Note::may_set_token);
-        let to = from.written(record, (sets_token, look.removes_token), look.heard_ms, cell_ms);
+        let to = from.written(record, look.token_order, look.heard_ms, cell_ms);
         let print = to.print();
         if to != from {
             *self.shelf.copy(phone)? = to.clone();
@@ -291,14 +291,6 @@ impl Note {
     /// Whether its look must end with a twin's word, even if it has changed nothing here.
     fn must_last(&self) -> bool {
         self.is_wanted() || matches!(self.event, Event::Unconfirmed)
-    }
-
-    fn is_wanted(&self) -> bool {
-        matches!(self.event, Event::Change(Change::Wanted { .. }))
-    }
-
-    fn may_set_token(&self) -> bool {
-        matches!(self.event, Event::Register(..) | Event::Change(Change::Fate(..)))
     }
 
     fn tiding(&self) -> Option<Tiding> {

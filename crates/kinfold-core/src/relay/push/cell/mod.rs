@@ -120,8 +120,8 @@ impl Shared {
         planned_ms.into_iter().chain(self.patience.next()).min()
     }
 
-    pub fn holds_question_for(&self, phone: PeerKey) -> bool {
-        self.pending.get(&phone).is_some_and(Pending::has_question)
+    pub fn holds_want_for(&self, phone: PeerKey) -> bool {
+        self.pending.get(&phone).is_some_and(Pending::has_want)
     }
 
     fn next_number(&mut self) -> u64 {

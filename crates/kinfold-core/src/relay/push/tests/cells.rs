@@ -129,6 +129,12 @@ impl Cells {
         self.pushes(1);
     }
 
+    /// The order of a registration on a link that the phone makes now.
+    fn greet(&mut self, relay: usize) -> u64 {
+        let (phone, now) = (self.phone, self.time(relay));
+        lock(&self.node(relay).mailboxes().waking.get().unwrap().orders).first_on_link(phone, now)
+    }
+
     fn ask(&mut self, relay: usize, journal: u64) {
         self.note(relay, asked(journal, 1, journal, MailboxRank::Only));
     }
@@ -276,6 +282,46 @@ fn a_twin_that_was_away_brings_back_no_old_token_and_no_question_that_has_ended(
     cells.ask(0, 2);
     let pushes = cells.pushes(DAY_S);
     assert_eq!(Vec::from_iter(pushes.into_iter().map(|it| it.1.token)), [token(2)]);
+}
+
+/// The late one is read before or after its relay has heard from the twins, or waits there for one.
+#[test]
+fn a_twin_that_was_paused_brings_back_no_token_that_the_phone_has_given_up() {
+    for (later, lag_s) in [None, token(3)].into_iter().flat_map(|it| [(it.clone(), 0), (it, 5)]) {
+        let mut cells = Cells::new();
+        cells.register(0, 1);
+        let earlier = cells.greet(0);
+        (1..3).for_each(|twin| cells.part(0, twin));
+        cells.pushes(5);
+        let order = cells.greet(1);
+        cells.note(1, Event::registering(Serial(3), later.clone(), order));
+        cells.pushes(5);
+        cells.heal();
+        cells.pushes(lag_s);
+        cells.note(0, Event::registering(Serial(2), token(2), earlier));
+        cells.pushes(10);
+        cells.ask(2, 1);
+        let tokens = Vec::from_iter(cells.pushes(60).into_iter().filter_map(|it| it.1.token));
+        assert_eq!(tokens, Vec::from_iter(later));
+    }
+}
+
+#[test]
+fn a_phone_changes_its_token_on_its_second_link_after_the_clocks_have_gone_back() {
+    let mut cells = Cells::new();
+    let order = cells.greet(0);
+    cells.note(0, Event::registering(Serial(1), token(1), order));
+    cells.pushes(1);
+    cells.skews_s = [-1_000_000; 6];
+    (0..6).for_each(|relay| cells.start(relay));
+    cells.pushes(10);
+    for _ in 0..2 {
+        let order = cells.greet(0);
+        cells.note(0, Event::registering(Serial(2), token(2), order));
+        cells.pushes(1);
+    }
+    cells.ask(2, 1);
+    assert_eq!(cells.pushes(60)[0].1.token, token(2));
 }
 
 #[test]

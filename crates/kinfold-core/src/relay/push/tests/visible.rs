@@ -97,8 +97,7 @@ fn safari_gets_only_visible_pushes() {
         let (relay, endpoint) = (lone(), format!("https://{host}/a"));
         let token =
             PushToken::WebPush { endpoint, p256dh: format!("B{:A<86}", ""), auth: "A".repeat(22) };
-        let registration = Registration { serial: Serial(1), token: Some(token) };
-        relay.note(0, 0, Event::Register(registration.into(), Weak::new(), None));
+        relay.note(0, 0, Event::registering(Serial(1), Some(token), 1));
         relay.note(0, 0, wanted(RECEIPT));
         let reasons = Vec::from_iter(relay.pushes(0..4 * DAY_S).iter().map(|it| it.1.reason));
         assert_eq!((reasons.contains(&Receipt), reasons.last()), (gets_silent, Some(&Reminder)));
