@@ -238,6 +238,8 @@ struct Shared {
     is_full: Arc<AtomicBool>,
     /// The rows that have changed since their bin's last commit. No sync may make those changes durable.
     uncommitted: BTreeMap<Vec<u8>, Change>,
+    /// Each row's key, with its value if that could be a digest. Like a real depot's index, it is in memory and cannot rot.
+    index: BTreeMap<Vec<u8>, Option<[u8; 8]>>,
 }
 
 /// A row as its bin last committed it, and as it is now.
@@ -257,8 +259,8 @@ impl StoreDepot {
 
     /// Reads the whole store, and empties it if any of it is damaged.
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let (held_bytes, losses, is_full, uncommitted) = Default::default();
-        let mut shared = Shared { store, held_bytes, losses, is_full, uncommitted };
+        let (held_bytes, losses, is_full, uncommitted, index) = Default::default();
+        let mut shared = Shared { store, held_bytes, losses, is_full, uncommitted, index };
         shared.recount()?;
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
@@ -321,15 +323,15 @@ impl Depot for StoreDepot {
         ids: RangeInclusive<JournalId>,
         visit: &mut dyn FnMut(Indexed),
     ) -> Result<(), DiskError> {
-        let mut shared = lock(&self.0);
+        let index = &lock(&self.0).index;
         let mut from = prefix(Bin::Mailbox(*ids.start()));
         let to = [prefix(Bin::Mailbox(*ids.end())), vec![u8::MAX; 64]].concat();
-        while let Some((key, _)) = shared.store.scan(&from, &to, 1)?.pop()
+        while let Some((key, _)) = index.range(from..).next().filter(|(key, _)| **key < to)
             && let Some(id) = key[1..].first_chunk().copied().map(JournalId)
         {
             let bin = prefix(Bin::Mailbox(id));
-            let row = shared.store.get(&[&bin[..], &Bin::DIGEST_KEY].concat())?;
-            visit(Indexed { id, digest: row.and_then(|row| row.try_into().ok()) });
+            let digest = index.get(&[&bin[..], &Bin::DIGEST_KEY].concat()).copied().flatten();
+            visit(Indexed { id, digest });
             from = [bin, vec![u8::MAX; 64]].concat();
         }
         Ok(())
@@ -362,6 +364,10 @@ impl Depot for StoreDepot {
 
 impl Shared {
     fn note_change(&mut self, key: Vec<u8>, before: Option<Vec<u8>>, after: Option<Vec<u8>>) {
+        match &after {
+            Some(value) => self.index.insert(key.clone(), value[..].try_into().ok()),
+            None => self.index.remove(&key),
+        };
         self.uncommitted.entry(key).or_insert(Change { committed: before, latest: None }).latest =
             after;
     }
@@ -392,7 +398,11 @@ impl Shared {
             }
             measured => measured?,
         };
-        Ok(())
+        self.index.clear();
+        self.store.visit(&[], &[u8::MAX], &mut |key, value| {
+            self.index.insert(key.to_vec(), value.try_into().ok());
+            true
+        })
     }
 
     fn measure(&mut self, from: &[u8], to: &[u8]) -> Result<u64, DiskError> {
@@ -489,6 +499,19 @@ fn prefix(bin: Bin) -> Vec<u8> {
 mod tests {
     use super::*;
     use crate::memory::MemoryDisk;
+
+    #[test]
+    fn a_rotten_row_fails_no_listing() {
+        let (disk, id) = (MemoryDisk::default(), JournalId([1; 32]));
+        let depot = StoreDepot::new(disk.store()).unwrap();
+        let mut rows = depot.open(Bin::Mailbox(id)).unwrap();
+        rows.put(&Bin::DIGEST_KEY, &[7; 8]).and_then(|()| rows.commit()).unwrap();
+        depot.sync().unwrap();
+        disk.rot(0).unwrap();
+        let mut listed = Vec::new();
+        depot.list(id..=id, &mut |it| listed.push(it)).unwrap();
+        assert_eq!(listed, [Indexed { id, digest: Some([7; 8]) }]);
+    }
 
     #[test]
     fn a_sync_keeps_only_what_each_bin_has_committed() {

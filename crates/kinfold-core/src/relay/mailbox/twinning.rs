@@ -245,6 +245,10 @@ impl Mailbox {
         if goods.slip.is_empty() && goods.messages.is_empty() {
             return Ok(Fate::Taken);
         }
+        // A twin may still offer what this relay has dropped after a move.
+        if relay.is_foreign(self.id) {
+            return Ok(Fate::Dropped);
+        }
         let slip = if goods.slip.is_empty() { Some(Slip::default()) } else { decode(goods.slip) };
         let Some((cell, slip)) = InCell::of(relay, now).zip(slip) else { return Ok(Fate::Dropped) };
         let fate = self.look(relay, now, |mailbox, replica| {

@@ -1,7 +1,9 @@
-//! What a relay of a move's new cell tells the command.
+//! What a relay of a move's new cell tells the command, and what one of its former cell keeps.
 
 use super::*;
 use crate::layout::{Move, Stage};
+use crate::relay::mailbox::Share;
+use crate::relay::twins::wire::Goods;
 use crate::{Arrival, Revision, TwinLink};
 
 /// A relay amid the copy of a move from cell 0 to cell 1.
@@ -38,4 +40,19 @@ fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
         links.push(near);
     }
     assert!(matches!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Copying { .. })));
+}
+
+#[test]
+fn a_relay_takes_no_mailbox_of_another_cell_from_a_twin() {
+    let (people, now, mut messages) = (People::new(1), Trio::new().now(), Vec::new());
+    Message::Commit(0, Box::new(Beginning::Genesis(people.genesis.clone()))).write(&mut messages);
+    let foreign = [0, 1].map(|cell| {
+        let relay = relay_on(depot(), cell, A);
+        let goods = (Goods { messages: &messages, slip: &[] }, Share::Part);
+        relay.locked(people.id, |it| it.take_from_twin(&relay, goods, now)).unwrap();
+        let is_foreign = relay.is_foreign(people.id);
+        assert_eq!(relay.next_journal(None).unwrap().is_none(), is_foreign);
+        is_foreign
+    });
+    assert_ne!(foreign[0], foreign[1]);
 }
