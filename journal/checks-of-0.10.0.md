@@ -50,13 +50,13 @@ A row with no rule is left to its tests, which were found by their names and not
 | | Promise | Checks of the record | Tried by | Tests |
 | --- | --- | --- | --- | --- |
 | 24 | A value shows only whole, with its exact bytes. | "wrong bytes", "listed value is unreadable" | get | [cli/data.rs](../crates/kinfold-cli/tests/cli/data.rs) |
-| 25 | Concurrent puts both stay, a put survives a concurrent delete, and a replaced value does not show. | "replaced value shows", "lost" | owed | [node/edits.rs](../crates/kinfold-core/tests/node/edits.rs) |
+| 25 | Concurrent puts both stay, a put survives a concurrent delete, and a replaced value does not show. | "replaced value shows", "lost", "value hidden", "order of values" | owed | [node/edits.rs](../crates/kinfold-core/tests/node/edits.rs) |
 | 26 | `--settled` hides pending saves. | "settled" | views | [cli/data.rs](../crates/kinfold-cli/tests/cli/data.rs) |
 | 27 | `--replaces`, `--new` and `--expect` save nothing if the key has changed, and succeed if it has not. | "conflict" | put | [node/edits.rs](../crates/kinfold-core/tests/node/edits.rs) |
 | 28 | A batch shows, is acknowledged and is recovered whole or not at all. | "batch in part" | batch_views | [node/batches.rs](../crates/kinfold-core/tests/node/batches.rs) |
-| 29 | `rename` leaves a value under exactly one name. | | | `a_fault_at_each_write_leaves_exactly_one_name` |
+| 29 | `rename` leaves a value under exactly one name, also if a device saves under the old one meanwhile. | "under neither name", "replaced value shows", "view went back" | moved_values | `a_fault_at_each_write_leaves_exactly_one_name` |
 | 30 | `changes` names every key whose values or states may differ since its token, or says to read all, also after a repair or an old folder. | "changes" | changed_keys | [node/changes.rs](../crates/kinfold-core/tests/node/changes.rs) |
-| 31 | `list --pending` names the keys that are not acknowledged. | | | `pages_of_pending_keys_show_what_is_saved_and_acknowledged_between_them` |
+| 31 | `list --pending` names the keys that are not acknowledged, and no others. | "pending keys" | pending_keys | `pages_of_pending_keys_show_what_is_saved_and_acknowledged_between_them` |
 | 32 | `wait` succeeds only once the phone's saves are acknowledged. | "wait" | wait | [cli/saving.rs](../crates/kinfold-cli/tests/cli/saving.rs) |
 | 33 | The history keeps a replaced value for 90 days, or 30 after `compact` with yeses. | "lost", "view went back" | compacted | [node/space.rs](../crates/kinfold-core/tests/node/space.rs) |
 | 34 | No save is made again unasked, but by a phone with a new seat. Orphans stay until they are kept or discarded. | "saved again" | orphans | [node/orphans.rs](../crates/kinfold-core/tests/node/orphans.rs) |
@@ -96,7 +96,7 @@ A row with no rule is left to its tests, which were found by their names and not
 | 58 | A deletion takes a quorum's yeses and 30 days, and a cancel stops it. No copy then shows a value again. | "deletion", "deleted early", "deleted value shows" | regret | [node/deletion.rs](../crates/kinfold-core/tests/node/deletion.rs) |
 | 59 | Nothing is destroyed without every device's consent or a second yes. | | | [node/consent.rs](../crates/kinfold-core/tests/node/consent.rs), [node/cancels.rs](../crates/kinfold-core/tests/node/cancels.rs) |
 | 60 | A move keeps the identity, its saves and its seats, through kills and cancels, and only one phone signs. | "R19 move" | moves | [node/moving.rs](../crates/kinfold-core/tests/node/moving.rs) |
-| 61 | A successor gets every value as a value or an orphan, and copies no other device's pending write. | | | [node/successors_copies/firm.rs](../crates/kinfold-core/tests/node/successors_copies/firm.rs) |
+| 61 | A successor gets every value as a value or an orphan, and copies no other device's pending write. The record judges the first half. | "successor lacks a value" | successors | [node/successors_copies/firm.rs](../crates/kinfold-core/tests/node/successors_copies/firm.rs) |
 | 62 | An acceptance gives only the offered role, for 30 days. | | | [node/seats/roles.rs](../crates/kinfold-core/tests/node/seats/roles.rs) |
 | 63 | `same_person` tells a friend's new phone from a stranger's. | | | [node/pins.rs](../crates/kinfold-core/tests/node/pins.rs) |
 
@@ -167,6 +167,17 @@ A row with no rule is left to its tests, which were found by their names and not
 | 104 | An app's own vault and a `vault_key` work as embedding.md says. | | | [sockets/app_vault.rs](../crates/kinfold/tests/sockets/app_vault.rs) |
 | 105 | The bindings have the manual's calls, and its examples run. | | | bindings/check |
 | 106 | The packages run on Android and iOS. | | | not checked: bindings/check-phones only links them |
+
+### Hot keys
+
+The scenes `hot_keys`, `successor` and `kept_batch` try these. [Their page](changed-checks/hot-keys.md) says what they leave out.
+
+| | Promise | Checks of the record | Tried by | Tests |
+| --- | --- | --- | --- | --- |
+| 107 | A value that a batch has deleted or moved shows beside a later save only in a view that lacks the batch, and only after that save. | "replaced value shows", "view went back" | spared | [agreement/ending.rs](../crates/kinfold-core/tests/agreement/ending.rs) |
+| 108 | `--history` gives the current values, and then each replaced one before those that it replaced. | "order of the history" | looks | [node/edits.rs](../crates/kinfold-core/tests/node/edits.rs) |
+| 109 | Once all devices have joined a successor, it shows each value once, and none that one of them had replaced or deleted. | "successor shows a replaced value", "successor has a surplus value", "replicas differ" | successors | [node/successors_copies/firm.rs](../crates/kinfold-core/tests/node/successors_copies/firm.rs) |
+| 110 | To keep one orphan of a batch keeps all of that batch, and nothing else. | "batch in part", "saved again" | kept_batch | [node/batches.rs](../crates/kinfold-core/tests/node/batches.rs) |
 
 ## What the record can catch
 

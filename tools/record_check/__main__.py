@@ -12,7 +12,9 @@ cut off one way or both, emptied and put back, while partitions move. `bucket` a
 suite.py plays a set of runs, and judges each promise.
 Scripted scenes are played only when asked for: `--upgrade-from OLD`, and `--with` `phases` (copies of each phase come back),
 `consent` (yeses across a rival commit), `turns` (one wake each), `regret` (a cancelled deletion), `slow` (slow relays and a crowd),
-`outages` and `blackouts` (one site or several fail, in the worst orders) or `drafts` (a draft's backup).
+`outages` and `blackouts` (one site or several fail, in the worst orders), `drafts` (a draft's backup), `kept_batch` (of orphans),
+`hot_keys` (three devices edit and rename three keys on metered links) or `successor` (they go on in a successor).
+`--with untimed` leaves out the one rule that a slow machine can break: that a calm's wake of a phone that listens ends within 8 s.
 Days need `unshare --time` (and `cc` for the wall clock); full disks need `unshare -m`. Without them those
 faults are left out, and the summary says so. The folder of a failed run keeps its record and logs.
 
@@ -49,6 +51,7 @@ from pathlib import Path
 from .checker import Checker
 from .common import (
     FEATURES,
+    HOT_SCENES,
     SCENES,
     Stop,
 )
@@ -65,7 +68,12 @@ def main() -> int:
     parser.add_argument("--upgrade-from", help="begin on the program of this earlier release")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--with", dest="add", default="", help=" ".join([*FEATURES, *SCENES]))
+    parser.add_argument(
+        "--with",
+        dest="add",
+        default="",
+        help=" ".join([*FEATURES, *SCENES, *HOT_SCENES, "untimed"]),
+    )
     parser.add_argument("--without", default="")
     parser.add_argument("--check")
     parser.add_argument("--doctor", nargs="*", metavar="RULE")

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import Any
 
-from . import claim_checks, scene_checks
+from . import claim_checks, scene_checks, successor_checks
 from .common import (
     FIRST_WITH_STRICT_SYNC,
     HARMS,
@@ -19,6 +19,9 @@ from .common import (
     digest,
     value_of,
 )
+from .hot_checks import HotChecks
+from .looks import Looks
+from .spares import Spares
 
 NO_LOGS = "can start no more logs"
 # A seat has 32 logs. It starts two, and two more after each harm to its disk.
@@ -39,6 +42,8 @@ class Write:
         self.call, self.n, self.key, self.size, self.fact = call, call["n"], key, size, fact
         self.t0, self.t1, self.day = call["t0"], call["t"], call["day"]
         self.must, self.may = set(), None  # The facts that it surely replaces, and at most.
+        self.shown: set[str] = set()  # Those that surely showed to it, and so are never spared.
+        self.batch, self.is_batched = [self], False
         self.acked = self.original = None
         self.saved = call["rc"] == 0
         self.deleted_by = math.inf  # A time from which a delete may have replaced it.
@@ -66,8 +71,13 @@ def room_for(size: int, quota: int) -> int:
     return quota - quota // 32 if size > 64 << 10 else quota
 
 
+def is_view(c: Entry) -> bool:
+    """Whether a listing shows saves of the record. A successor's copies are other facts."""
+    return c["scope"] != "pending" and "successor" not in c
+
+
 def may_save(c: Entry) -> bool:
-    return c["a"][0] in ("put", "delete", "apply", "import") or (
+    return c["a"][0] in ("put", "delete", "apply", "rename", "import") or (
         c["a"][0] == "orphans" and "key" in c
     )
 
@@ -90,7 +100,8 @@ class Checker:
                 self.calls[e["a"][0]].append(e)
             if e["e"] == "fault":
                 self.faults[e["n"]].append(e)
-        self.saves = self.calls["put"] + self.calls["delete"] + self.calls["apply"]
+        self.batched = self.calls["apply"] + self.calls["rename"]
+        self.saves = self.calls["put"] + self.calls["delete"] + self.batched
         self.has = set(self.of["profile"][0]["has"])
         self.calms = [0] + [e["t"] for e in self.of["calm"]]
         self.online = defaultdict(list)
@@ -149,16 +160,17 @@ class Checker:
                 if w.fact:
                     self.facts[w.fact] = w
                     w.acked = c["t"] if c["out"]["state"] == "acknowledged" else None
-                    w.must = set(c.get("named", ())) if not self.shaken_any(c) else set()
+                    w.shown = set(c.get("named", ()))
+                    w.must = set(w.shown) if not self.shaken_any(c) else set()
                 tags[c.get("tag")] = w
-        self.batches = [self.gather_batch(c) for c in self.calls["apply"]]
+        self.batches = [self.gather_batch(c) for c in self.batched]
         for c in self.calls["orphans"]:
-            if "key" in c and c["rc"] not in (3, 4, 5, 6, 7):  # It may have made a delete.
-                self.writes[c["I"], c["ctx"], c["key"]].append(
-                    w := Write(c, (c["I"], c["ctx"], c["key"]), None)
-                )
-                w.saved = False
-        self.views = [c for c in self.calls["list"] if c["rc"] == 0]
+            if "key" in c and c["rc"] not in (3, 4, 5, 6, 7):  # It may have made deletes.
+                deleted = {w.key for w in self.kept_together(c) if w.size is None}
+                for key in deleted | {(c["I"], c["ctx"], c["key"])}:
+                    self.writes[key].append(w := Write(c, key, None))
+                    w.saved, w.is_batched = False, key in deleted
+        self.views = [c for c in self.calls["list"] if c["rc"] == 0 and is_view(c)]
         for c in sorted(
             self.views + [c for c in self.calls["get"] if c["rc"] == 0], key=lambda c: c["t"]
         ):
@@ -173,6 +185,8 @@ class Checker:
                     tags[c["before"]].must |= {
                         v[0] for v in versions if v[2] == "a" or (v[2] == "p" and not c["served"])
                     }
+                if "shown_to" in c and c["shown_to"] in tags:
+                    tags[c["shown_to"]].shown |= {v[0] for v in versions}
                 if "after" in c and c["after"] in tags and not self.shaken_keys(c):
                     tags[c["after"]].may = {v[0] for v in versions}
         for c in self.calls["wait"]:
@@ -191,13 +205,16 @@ class Checker:
             acked = min((w.acked for w in batch if w.acked), default=None)
             for w in batch:
                 w.acked = acked
+        self.looks, self.spares = Looks(self), Spares(self)
 
     def gather_batch(self, c: Entry) -> list[Write]:
-        batch = []
+        batch: list[Write] = []
         for name, size in c["edits"].items():
-            fact = c["out"] and c["out"]["facts"][name][:12]
+            # `rename` does not name its delete.
+            fact = c["out"] and c["out"]["facts"].get(name, "")[:12] or None
             batch.append(w := Write(c, (c["I"], c["ctx"], name), size, fact))
-            w.refused = saved_nothing(c)
+            w.refused, w.batch, w.is_batched = saved_nothing(c), batch, True
+            w.shown = set(c.get("expected", {}).get(name, ()))
             if size is not None:
                 self.sized[w.key, size] = w
             if not w.refused:
@@ -208,6 +225,17 @@ class Checker:
                 if "expected" in c and not self.shaken_any(c):
                     w.must = set(c["expected"][name])
         return batch
+
+    def kept_together(self, c: Entry) -> list[Write]:
+        """The writes of each batch whose orphan this call may have kept. A phone that is online may have had more than it listed."""
+        if "--keep" not in c["a"] or c["rc"] in (3, 4, 5, 6, 7):
+            return []
+        return [
+            it
+            for w in self.writes[c["I"], c["ctx"], c["key"]]
+            if w.call.get("edits") and w.t0 < c["t"] and (w.size in c["orphaned"] or c["served"])
+            for it in w.batch
+        ]
 
     def shaken_any(self, c: Entry) -> bool:
         return any(
@@ -239,9 +267,11 @@ class Checker:
             first.fact, w = v[0], first
         else:
             asked = any(
-                o["n"] == v[3] and o.get("key") == key[2] and o["t0"] < c["t"]
+                o["key"] == key[2] or first in self.kept_together(o)
                 for o in self.calls["orphans"]
+                if o["n"] == v[3] and "key" in o and o["t0"] < c["t"]
             )
+            self.counts["kept_orphans"] += asked
             reseated = v[3] == first.n and any(
                 a["n"] == v[3] and a["role"] == "device" and a["t0"] < first.t1
                 for a in self.calls["accept"]
@@ -301,6 +331,18 @@ class Checker:
             c["day"] - max(w.day, p.day) >= (30 if asked else 90) for w in self.replacers(p, c["t"])
         )
 
+    def replaced(self, view: Entry, w: Write) -> list[str]:
+        """What the view shows though `w` has ended it."""
+        facts = (v[0] for v in view["out"].get(w.key[2], []) if v[0] in w.must)
+        return [fact for fact in facts if not self.spares.allows(view, w, fact)]
+
+    def check_replaced(self, view: Entry, shown: Write) -> None:
+        """A view that shows a write has its whole batch."""
+        for w in shown.batch:
+            for fact in self.replaced(view, w):
+                text = f"{view['n']}'s {view['scope']} view at {view['t']} shows both {shown} and {self.facts.get(fact)}"
+                self.bad("replaced value shows", f"{text}, which {w} replaced", fact)
+
     def check_owed(self, rule: str, c: Entry, owed: Mapping[Key, Collection[Write]]) -> None:
         """The view has each of these acknowledged writes, or what replaced it, and nothing that they replaced."""
         for key, writes in owed.items():
@@ -328,7 +370,7 @@ class Checker:
                 elif c["scope"] == "history":
                     self.dropped.add(w)
                 if c["scope"] != "history":
-                    for fact in w.must & present.keys():
+                    for fact in self.replaced(c, w):
                         self.bad(
                             rule,
                             f"{where} shows {self.facts.get(fact)}, which the acknowledged {w} replaced",
@@ -445,6 +487,7 @@ class Checker:
                                 earlier.t1 < w.t0
                                 and earlier.fact in present
                                 and not self.shaken(n, earlier.t0, c["t"])
+                                and not self.spares.allows(c, w, earlier.fact)
                             ):
                                 self.bad(
                                     rule,
@@ -458,7 +501,8 @@ class Checker:
                 for v in versions:
                     if w := self.facts.get(v[0]):
                         if v[2] == "a":
-                            known[n][key].add(w)
+                            for it in w.batch:
+                                known[n][it.key].add(it)
                         elif c["scope"] == "settled":
                             self.bad(
                                 "settled",
@@ -466,12 +510,7 @@ class Checker:
                                 v[0],
                             )
                         if c["scope"] != "history" and v[2] != "o":
-                            for fact in w.must & {x[0] for x in versions}:
-                                self.bad(
-                                    "replaced value shows",
-                                    f"{n} at {c['t']} shows both {w} and {self.facts.get(fact)}, which it replaced",
-                                    fact,
-                                )
+                            self.check_replaced(c, w)
             if c["scope"] == "settled":
                 for key in filter(
                     in_view, set(settled[n]) | {(c["I"], c["ctx"], name) for name in c["out"]}
@@ -486,7 +525,7 @@ class Checker:
                     left[n][key] |= settled[n][key] - now
                     settled[n][key] = now
         calm: dict[object, tuple[str, Entry]] = {}
-        for c in (c for c in self.calls["list"] if "calm" in c):
+        for c in (c for c in self.calls["list"] if "calm" in c and is_view(c)):
             if c["rc"]:
                 self.bad("busy in a calm", f"{c['n']} at {c['t']}: {c['err']}")
                 continue
@@ -709,7 +748,7 @@ class Checker:
                 and "8s" in c["a"]
                 and c["out"]
                 and any(x[0] == "out_of_time" for x in c["out"]["causes"])
-                and not {"tight"} & self.has
+                and not {"tight", "untimed"} & self.has
             ):
                 self.bad(
                     "sync with no relay never ends",
@@ -1040,6 +1079,8 @@ class Checker:
         ):
             check()
         claim_checks.check(self)
+        HotChecks(self).run()
+        successor_checks.check(self)
         for rule, text in scene_checks.violations(self.of, self.calls):
             self.bad(rule, text)
         self.counts.update(

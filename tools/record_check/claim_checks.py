@@ -8,13 +8,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
-from .common import DAY_S, HARMS, Entry
+from .common import DAY_S, HARMS, LARGE_BYTES, Entry
 from .scene_checks import QUORUM, REFUSED, answered, journals, where
 
 if TYPE_CHECKING:
     from .checker import Checker, Write
 
-LARGE_BYTES = 64 << 10
 # What a look-up says of a mailbox that has shown it nothing.
 SILENT = re.compile(
     r"\S+ is (unreachable|busy|out of date .*)|time ran out with work left with \S+"

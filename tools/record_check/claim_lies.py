@@ -139,6 +139,12 @@ def claim_lies(has: list[str]) -> Lies:
                 lambda es: next(e for e in es if e.get("must_go_on")).update(rc=5),
             ),
         ],
+        "kept_batch": [
+            (
+                "batch in part",
+                lambda es: next(e for e in es if e.get("what") == "what is kept")["got"].popitem(),
+            )
+        ],
         "drafts": [
             (
                 "draft's backup",

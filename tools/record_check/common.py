@@ -67,7 +67,19 @@ FEATURES = {
     "bucket": 0,
 }
 # Each is played only when asked for. story.py names their scripts.
-SCENES = ("phases", "consent", "turns", "regret", "slow", "outages", "blackouts", "drafts")
+SCENES = (
+    "phases",
+    "consent",
+    "turns",
+    "regret",
+    "slow",
+    "outages",
+    "blackouts",
+    "drafts",
+    "kept_batch",
+)
+# These are too, and go with any profile but one with a quota.
+HOT_SCENES = ("hot_keys", "successor")
 PHASES = ("draft", "invited", "recovering", "catching_up", "active", "seat_lost", "removed")
 HARMS = ("wipe", "old_data", "old_home", "flip", "tear")
 SITES, PARTITIONS = 3, 1024
@@ -76,6 +88,11 @@ PUT_BACKS = ("old_data", "old_home")
 # An archive's batches interleave in these. Some names are the start of others, and one is very long.
 FOLDERS = ("a", "ab", "ab/c", "photos/2026", "photos/2027", "é ü", "/".join(["deep" * 50] * 4))
 ARCHIVE_BATCH_KEYS, ARCHIVE_BATCHES_MAX = 300, 12
+# The context of hot keys. Its values move between keys.
+HOT = "hot"
+# What `list` can be asked for. The last is no view of values.
+SCOPES = ("history", "latest", "settled", "pending")
+LARGE_BYTES = 64 << 10
 CONTEXTS = ["", "", "", "c"]
 QUOTA = 2 << 20
 # A calm lets a week pass after this many rounds, if a guardian change waits for one who cannot answer.
@@ -92,6 +109,7 @@ PHONE_MIB_MAX, RELAY_MIB_MAX = 64, 256
 
 def value_of(owner: str, context: str, key: str, size: int) -> bytes:
     """No size is used twice for one key, so a listing's size names the write."""
+    key = "" if context == HOT else key
     return hashlib.shake_128(f"{owner}/{context}/{key}/{size}".encode()).digest(size)
 
 

@@ -9,6 +9,7 @@ from itertools import pairwise
 from .checker import Checker
 from .claim_lies import claim_lies
 from .common import PHONE_MIB_MAX, Entry, Lies
+from .hot_lies import hot_lies
 from .scene_checks import claims
 
 
@@ -167,7 +168,7 @@ def doctor(events: list[Entry], only: list[str]) -> list[str]:
             lambda es: owns(es, "active")[0]["out"]["own"].update(phase="deleted"),
         ),
     ]
-    lies += claim_lies(events[0]["has"])
+    lies += claim_lies(events[0]["has"]) + hot_lies(events[0]["has"])
     if of(events, "moved"):
         lies += [
             (

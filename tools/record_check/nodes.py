@@ -143,6 +143,7 @@ class Node:
     def back_up(self, kind: str) -> None:
         to = self.w.folder / "backups" / f"{self.name}.{kind}"
         shutil.rmtree(to, ignore_errors=True)
+        to.mkdir()  # A node that has just been wiped has nothing to copy.
         for part in ("data", "vault") if kind == "home" else ("data",):
             if (self.home / part).exists():
                 shutil.copytree(self.home / part, to / part)
@@ -487,6 +488,8 @@ class Phone(Node):
             }
         if words[0] == "apply":
             return {"state": out["state"], "facts": {s["key"]: s["fact"] for s in out["saves"]}}
+        if words[0] == "rename":
+            return {"state": out["state"], "facts": {words[2]: out["fact"]}}
         if words[0] == "changes":
             keys = out["keys"] and [[it["context"], it["key"]] for it in out["keys"]]
             return {"keys": keys, "token": out["token"]}

@@ -12,6 +12,8 @@ from .scenes.consent import deal_against_a_rival
 from .scenes.crowd import Crowd
 from .scenes.deletion import Deleter
 from .scenes.drafts import restore_a_draft
+from .scenes.hot_keys import edit_hot_keys, succeed_amid_edits
+from .scenes.kept_batch import keep_a_batch
 from .scenes.outages import Outages
 from .scenes.phases import Traveller
 from .scenes.turns import take_turns, take_turns_after_storms
@@ -45,6 +47,9 @@ def play(w: World, seconds: float) -> None:
         "outages": lambda: Outages(w, "outage").play_outages(),
         "blackouts": lambda: Outages(w, "blackout").play_blackouts(),
         "drafts": lambda: restore_a_draft(w),
+        "kept_batch": lambda: keep_a_batch(w),
+        "hot_keys": lambda: edit_hot_keys(w, seconds),
+        "successor": lambda: succeed_amid_edits(w),
     }
     for name, scene in scenes.items():
         if name in w.has:

@@ -46,11 +46,19 @@ RUNS = [
     (180, f"{STORM},ages,deletion,clocks,rot,disk", "--without", "listen"),
     (180, f"{STORM},quota,narrow,orphans"),
     (90, f"{STORM},listen"),
-    (30, f"{STORM},cell,phases,consent,turns,drafts"),
-    (30, f"{STORM},phases,consent,turns,drafts"),
+    (30, f"{STORM},cell,phases,consent,turns,drafts,kept_batch"),
+    (30, f"{STORM},phases,consent,turns,drafts,kept_batch"),
     (30, f"{STORM},two_cells,bucket,regret"),
     (30, f"{STORM},regret"),
-    (40, f"{STORM},cell,devices", "--without", "listen,archive,quota,ages", "--doctor"),
+    (90, f"{STORM},cell,hot_keys,successor"),
+    (90, f"{STORM},three,hot_keys,successor", "--without", "listen"),
+    (
+        40,
+        f"{STORM},cell,devices,hot_keys,successor",
+        "--without",
+        "listen,archive,quota,ages",
+        "--doctor",
+    ),
 ]
 # These say that something took too long, and not that an answer was wrong.
 STALLS = ("stall", "hang", "sync with no relay never ends", "saves past the quota")

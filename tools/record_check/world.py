@@ -31,6 +31,7 @@ from .common import (
     FEATURES,
     FIRST_TO_NAME_WRITES,
     FOLDERS,
+    HOT_SCENES,
     QUOTA,
     SCENES,
     STALLS_MAX,
@@ -116,6 +117,8 @@ class World:
             self.has.add("upgrade")
         if self.has & {"upgrade", *SCENES}:  # They need room, and phones that meet through relays.
             self.has -= {"quota", "tight", "listen"}
+        if self.has & set(HOT_SCENES):
+            self.has.discard("quota")
         self.has -= self.missing
         limits = [f"journal_bytes_max = {QUOTA}"] * ("quota" in self.has)
         limits += ["transfers_max = 2", "window_bytes = 262144", "cached_journals_max = 2"] * (
@@ -287,6 +290,7 @@ class World:
                     r.choice(["--keep", "--discard"]),
                     ctx=it["context"],
                     key=it["key"],
+                    orphaned=[x["bytes"] for x in found if x["key"] == it["key"]],
                 )
         elif x < 0.99 and "batches" in self.has:
             self.batch(p, r)
@@ -340,6 +344,8 @@ class World:
         tag = f"{p.name}@{self.now()}"
         if looks:
             self.view(p, context, "history", key, before=tag)
+            if not p.process:  # Nothing can arrive before the write.
+                self.view(p, context, "latest", key, shown_to=tag)
         deletes = r.random() < 0.15
         names = r.random() < 0.2 and self.version >= FIRST_TO_NAME_WRITES
         if names and (seen := self.view(p, context, "latest", key)["out"]) is not None:
@@ -384,14 +390,19 @@ class World:
                 words += ["--expect", key, ",".join(facts) or "none"]
             named = [fact for facts in expected.values() for fact in facts]
             notes = {"had": had, "named": named, "expected": expected}
+        kill_s = r.uniform(0.002, 0.03) if "kill" in self.has and r.random() < 0.1 else None
+        self.save_batch(p, context, sizes, *words, limit="400ms", kill_s=kill_s, **notes)
+
+    def save_batch(
+        self, p: Phone, context: str, sizes: dict[str, int | None], *words: str, **notes: Any
+    ) -> None:
         with tempfile.TemporaryDirectory(dir=self.folder / "scratch") as folder:
             for key, size in sizes.items():
                 if size is not None:
                     Path(folder, key).write_bytes(value_of(p.owner.name, context, key, size))
-                words += ["--delete", key] if size is None else ["--file", key, f"{folder}/{key}"]
-            kill_s = r.uniform(0.002, 0.03) if "kill" in self.has and r.random() < 0.1 else None
+                words += ("--delete", key) if size is None else ("--file", key, f"{folder}/{key}")
             notes.update(ctx=context, edits=sizes, size=sum(filter(None, sizes.values())))
-            p.call("apply", "-c", context, *words, limit="400ms", kill_s=kill_s, **notes)
+            p.call("apply", "-c", context, *words, **notes)
 
     def follow_changes(self, p: Phone, r: random.Random) -> None:
         """The app keeps its tokens whatever befalls the phone, and at times uses an older one."""
@@ -927,6 +938,7 @@ class World:
                 "yes": defaultdict(set),
                 "old": [p for p in self.phones if p.owner is o],
                 "among": among,
+                "generation": link["generation"],
             }
             for p in o.recovery["old"]:
                 p.out = True
@@ -1454,19 +1466,12 @@ class World:
             self.note("disaster", I=o.name, guardians=[g.name for g in few])
             for g in few:
                 g.off = False
-            if not self.start_recovery(o, self.r.choice([1, 2]), few[1:]):
-                self.note("stall", what=f"no guardian of {o.name} gives a link")
-                raise Stop
-            phones, it = list(o.recovery["phones"]), o.recovery
-            for rounds in range(30):
-                if rounds == 4:
-                    for p in phones:
-                        self.view(p, "", "settled")
-                    it["among"] = few
-                self.round()
-                self.push_recovery(o, 0.7)
-                if not o.recovery:
-                    break
+            it, phones = self.recover_among(o, few)
+            if "winner" not in it and self.has_newer_link(o, few, it["generation"]):
+                # Those who gave the link had slept through a guardian change, which makes it void.
+                for p in phones:
+                    p.off = True
+                it, phones = self.recover_among(o, few)
             if "winner" not in it:
                 self.note("stall", what=f"{o.name} was not recovered by {[g.name for g in few]}")
                 raise Stop
@@ -1479,6 +1484,30 @@ class World:
             o.guardians = []
             for p in few + phones:
                 p.off = True
+
+    def recover_among(self, o: Owner, few: list[Phone]) -> tuple[Entry, list[Phone]]:
+        if not self.start_recovery(o, self.r.choice([1, 2]), few[1:]):
+            self.note("stall", what=f"no guardian of {o.name} gives a link")
+            raise Stop
+        phones, it = list(o.recovery["phones"]), o.recovery
+        for rounds in range(30):
+            if rounds == 4:
+                for p in phones:
+                    self.view(p, "", "settled")
+                it["among"] = few
+            self.round()
+            self.push_recovery(o, 0.7)
+            if not o.recovery:
+                break
+        return it, phones
+
+    def has_newer_link(self, o: Owner, few: list[Phone], generation: int) -> bool:
+        """Whether each request was refused for a guardian change, and the guardians now give another link."""
+        last = [e for e in self.events if e["e"] == "call" and e["a"] == ["recover"]][-1]
+        if o.recovery or "lost to a guardian change" not in last["err"]:
+            return False
+        link = few[-1].call("link", o.identity)["whole"]
+        return bool(link and link["generation"] > generation)
 
     def delete(self, o: Owner, p: Phone, few: list[Phone]) -> None:
         p.call("delete-account", must=True)
