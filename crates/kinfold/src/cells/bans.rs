@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use itertools::Itertools;
 use kinfold_core::{BanNumber, BanOrder, JournalId, Mailboxes};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Operator;
 use super::greeting::Purpose;
@@ -72,19 +73,45 @@ pub(crate) fn read_copy(path: &Path) -> BTreeMap<JournalId, BanNumber> {
         }
         Vec::new()
     });
+    let text = String::from_utf8_lossy(&bytes);
+    // The first release with cells wrote none. No one bit hides both signs of them.
+    let has_sums = text.contains("sum") || text.contains('=');
     let entry = |line: &str| {
-        let (id, number) = line.split_whitespace().collect_tuple()?;
-        id.parse().ok().zip(number.parse().ok())
+        let (id, number) = line.split(' ').next_tuple()?;
+        let (id, number) = id.parse().ok().zip(number.parse().ok())?;
+        (!has_sums || line == line_of(id, number)).then_some((id, number))
     };
-    String::from_utf8_lossy(&bytes).lines().filter_map(entry).collect()
+    text.lines().filter_map(entry).collect()
+}
+
+/// Any higher number would spread as an order does, so it has a checksum.
+fn line_of(id: JournalId, number: BanNumber) -> String {
+    let line = format!("{id} {number}");
+    format!("{line} sum={:016x}", xxh3_64(line.as_bytes()))
 }
 
 /// The key's folder may be read-only.
 pub(crate) fn write_copy(path: &Path, mailboxes: &Mailboxes) {
     mailboxes.copy_bans(|all| {
-        let lines = String::from_iter(all.iter().map(|(id, number)| format!("{id} {number}\n")));
+        let lines = String::from_iter(all.iter().map(|(id, number)| line_of(*id, *number) + "\n"));
         if let Err(error) = files::replace(path, &lines) {
             tracing::warn!(%error, "a wiped cell will forget its bans: set `banned_file`");
         }
     });
+}
+
+#[test]
+fn no_flipped_bit_in_the_copy_makes_up_a_number() {
+    let (file, id) = (tempfile::NamedTempFile::new().unwrap(), JournalId([0xab; 32]));
+    let read =
+        |bytes: &[u8]| std::fs::write(&file, bytes).map(|()| read_copy(file.path())).unwrap();
+    let sound = (line_of(id, 1234) + "\n").into_bytes();
+    for bytes in [&sound[..], format!("{id} 1234\n").as_bytes()] {
+        assert_eq!(read(bytes), [(id, 1234)].into());
+    }
+    for bit in 0..8 * sound.len() {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(read(&bytes).into_iter().all(|it| it == (id, 1234)), "{bit}");
+    }
 }
