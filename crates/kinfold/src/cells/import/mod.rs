@@ -100,6 +100,11 @@ impl Import {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
         let runtime = runtime.map_err(cannot("start a runtime"))?;
         let mut progress = |what: &str| tell(ImportNews::Progress(what));
+        source
+            .folder
+            .iter()
+            .filter(|_| is_final)
+            .try_for_each(StoppedFolder::check_room_for_bar)?;
         runtime.block_on(operator.await_imports(&source.relays, source.bytes, &mut progress))?;
         source.folder.iter().filter(|_| is_final).try_for_each(StoppedFolder::bar)?;
         let is_final = is_final && operator.layout.awaited().any(|it| it == key);

@@ -10,6 +10,18 @@ use super::stint::{self, NEXT_FILE as BAR};
 use crate::folder::{At, Folder};
 use crate::{Error, Result, files};
 
+/// Fails unless the folder can take one. It leaves nothing behind.
+pub(super) fn check_room(folder: &Folder) -> Result<()> {
+    let try_it = || {
+        let trial = tempfile::tempdir_in(folder.path())?;
+        ["README", "origin"].into_iter().try_for_each(|it| fs::write(trial.path().join(it), it))
+    };
+    try_it().map_err(files::cannot(format!(
+        "keep the old relay from starting, which takes two small files in {}",
+        folder.path().display()
+    )))
+}
+
 /// Call it again if it is cut short.
 pub(super) fn make(folder: &Folder) -> Result<()> {
     let bar = folder.path().join(BAR);

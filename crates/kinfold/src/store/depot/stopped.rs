@@ -54,6 +54,11 @@ impl StoppedFolder {
         Ok(Self { mailboxes, is_copy, original, _old: None, _scratch })
     }
 
+    /// Fails if [`bar`](Self::bar) would for want of room, and changes nothing.
+    pub fn check_room_for_bar(&self) -> Result<()> {
+        self.original.iter().try_for_each(|it| bar::check_room(&it.log.folder))
+    }
+
     /// Keeps the relay from starting again. It leaves what may be a copy alone.
     pub fn bar(&self) -> Result<()> {
         self.original.iter().try_for_each(|it| bar::make(&it.log.folder))
