@@ -8,6 +8,6 @@
 
 **Fix.** A relay of a cell keeps its last 64 lists in its data folder, and goes through them at its start.
 
-**Left.** A new disk or a new cell has only the present list, so such a journal is still out of date after a move or a replacement. That fails wakes, and loses nothing.
+**Later,** relays came to [pass them on](move-forgets-list-versions.md), which a new disk or a new cell needs.
 
 **Tests.** `a_relay_keeps_the_newest_lists_of_its_operator`, and the case of this name.

@@ -430,6 +430,8 @@ pub const BACKUP_BATCH_BYTES_FULL: usize = 512 << 10;
 /// The versions of the list of relays that a relay of a cell keeps. After a restart, a mailbox that has slept through
 /// more is out of date.
 pub const RELAY_LISTS_KEPT_MAX: usize = 64;
+/// It passes the newest of them on to its twins and to the new cell of a move, up to this much.
+pub const RELAY_LISTS_SHARED_BYTES_MAX: usize = 128 << 10;
 /// The mailboxes that one request of a backup or a restore may put in a round. A longer one is refused.
 pub const BACKUP_MAILBOXES_MAX: usize = 256;
 /// The push records that a relay reads or takes at a time.

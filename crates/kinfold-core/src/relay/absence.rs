@@ -118,12 +118,16 @@ impl Mailboxes {
         absences.resumptions
     }
 
-    /// Tells the relay with this `key` by which list phones pick their mailboxes.
+    /// Tells the relay with this `key` by which list phones pick their mailboxes. One of a cell may hear of earlier ones later.
     pub fn follow_list(&self, key: PeerKey, version: u64, relays: &[Contact]) {
         let (mut absences, list) =
             (lock(&self.absences), List { version, relays: relays.to_vec() });
         absences.key = key;
-        if absences.lists.last().map_or(!relays.is_empty(), |last| *last != list) {
+        if !self.is_alone() && absences.lists.last().is_some_and(|last| version < last.version) {
+            if let Err(place) = absences.lists.binary_search_by_key(&version, |it| it.version) {
+                absences.lists.insert(place, list);
+            }
+        } else if absences.lists.last().map_or(!relays.is_empty(), |last| *last != list) {
             absences.lists.push(list);
         }
     }

@@ -13,7 +13,6 @@ use kinfold_core::{Contact, JournalId, Mailboxes, PassTerms, PeerKey};
 use serde::{Deserialize, Serialize};
 
 use super::RelayOptions;
-use super::lists::KeptLists;
 use super::supervisor::Service;
 use crate::cells::bans;
 use crate::files::{self, cannot};
@@ -107,8 +106,6 @@ pub(super) struct Admitting {
     seen: Option<Option<(u64, u64, i64, i64)>>,
     /// Why it could not be read the last time.
     failure: Option<Error>,
-    /// In a service of cells.
-    lists: Option<KeptLists>,
 }
 
 /// The journals in a file, and its first line that names none.
@@ -123,10 +120,8 @@ impl Admitting {
     pub fn begin(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let options = &service.options;
         mailboxes.answer_for(service.old_keys.iter().map(|it| it.key).collect());
-        let operator = options.operator.filter(|_| options.cells.is_some());
-        self.lists = operator.map(|it| KeptLists::load(&options.data, it));
         let own = (service.credentials.key, &*service.settings.directory);
-        self.lists.iter().for_each(|it| it.recall(own, mailboxes));
+        service.between.iter().for_each(|it| it.lists.recall(own, mailboxes));
         if let Some(issuer) = options.pass_issuer()? {
             if self.admitted.is_none() {
                 self.admitted = Some(admit(options, mailboxes)?);
@@ -160,8 +155,7 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
-        let (data, directory) = (&service.options.data, &service.settings.directory);
-        self.lists.iter_mut().for_each(|it| it.follow(data, directory));
+        service.between.iter().for_each(|it| it.lists.follow(&service.settings.directory));
         bans::write_copy(&service.options.ban_numbers_path(), mailboxes);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());

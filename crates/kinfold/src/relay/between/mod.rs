@@ -27,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 use self::doubles::Doubles;
 use self::lanes::{Lane, Lanes, Turn};
+use super::lists::KeptLists;
 use super::metrics::check_health;
 use super::supervisor::{Opening, Service};
 use crate::cells::greeting::{Greeting, Purpose};
@@ -43,6 +44,7 @@ const REDIAL_MAX: Duration = Duration::from_millis(500);
 pub struct Between {
     /// No layout changes any of it but the address.
     pub post: Post,
+    pub lists: KeptLists,
     view: RwLock<Arc<View>>,
     /// The highest layout that it has met. While that has yet to be saved and to take effect, it works with no twin.
     met: watch::Sender<Layout>,
@@ -95,6 +97,7 @@ impl Between {
             files,
             run: u64::from_le_bytes(crate::files::entropy()?.as_chunks().0[0]),
             doubles: Doubles::default(),
+            lists: KeptLists::load(&options.data, options.operator),
             post,
         })))
     }

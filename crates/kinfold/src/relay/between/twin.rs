@@ -21,8 +21,11 @@ use crate::relay::guest::{Bell, Watched, commit_if_due};
 pub async fn pump(
     context: &Context,
     (turn, lane, revision): (&mut Turn, TwinLane, Revision),
-    reader: Reader,
+    mut reader: Reader,
 ) -> io::Result<Infallible> {
+    if revision > Revision::FIRST {
+        exchange_lists(context, &mut reader).await?;
+    }
     // While the last link's work is stuck on the disk, the twin must get no greeting.
     let held = turn.worker().await;
     let (bell, connection) = (Arc::<Bell>::default(), reader.connection.clone());
@@ -38,6 +41,16 @@ pub async fn pump(
         ended = write(&link, &bell, &connection) => ended,
         ended = read(context, (held, lane), &link, reader) => ended,
     }
+}
+
+async fn exchange_lists(context: &Context, reader: &mut Reader) -> io::Result<()> {
+    let Context { service, between, opening, .. } = context;
+    reader.connection.send_now(between.lists.share());
+    between.lists.take(&reader.next_frame().await?, &service.settings.directory);
+    between
+        .lists
+        .recall((service.credentials.key, &service.settings.directory), &opening.mailboxes);
+    Ok(())
 }
 
 async fn write(link: &TwinLink, bell: &Bell, connection: &Connection) -> io::Result<Infallible> {
