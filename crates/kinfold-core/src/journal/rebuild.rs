@@ -164,6 +164,27 @@ impl Journal {
         Ok(taken.into_values().collect())
     }
 
+    /// Where a run that may be garbled lies under prefix `number`. No sound row has such a key.
+    pub fn scrap_key(number: u64, branch: usize) -> RowKey {
+        RowKey::new(number, Table::Segment).index(branch).number(0)
+    }
+
+    /// Deletes those under prefix `old` that their device has not signed.
+    pub fn drop_garbled_scraps(&self, rows: &mut Rows, old: u64) -> Result<()> {
+        for (branch, _) in Self::branches_under(rows, old)? {
+            let key = branch.number(0);
+            if let Some(Segment { run, .. }) = rows.get(&key)?
+                && let Some(tenure) = self.tenure(rows, run.log.seat)?
+                && let Some(&fact) = run.ids(self.id).last()
+                && let last = (Head { log: run.log, seq: run.last(), fact })
+                && !run.signature.verify(&tenure.key.0, &last.digest(self.id))
+            {
+                rows.delete_range(&key, &key.clone().next())?;
+            }
+        }
+        Ok(())
+    }
+
     /// One that is refused may rest on something that is still to come, unless the journal `is_whole`.
     pub fn take_statements(
         &mut self,

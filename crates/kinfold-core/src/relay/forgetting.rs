@@ -201,6 +201,7 @@ pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<b
         let aside = objects::still_aside(journal, rows)?;
         journal.tails().rev().try_for_each(|tail| take_back_runs(journal, rows, tail, &aside))?;
     }
+    journal.tails().try_for_each(|tail| journal.drop_garbled_scraps(rows, tail))?;
     let is_empty = first_waiting(journal, rows)? > last;
     if is_empty || still_forgotten(journal, rows)?.is_empty() {
         for tail in journal.tails() {

@@ -104,7 +104,7 @@ fn keep_scraps(rows: &mut Rows, scraps: Vec<Row>) -> Result<()> {
         let is_in = |table| (old(table)..old(table).end()).contains(&key);
         let moved = |to| table(to).join(key.after(&old(to)));
         if is_in(Table::Segment) && decode(&row).is_some_and(|it: Segment| is_sound(&it.run)) {
-            rows.put_bytes(&table(Table::Segment).index(place).number(0), &row)?;
+            rows.put_bytes(&Journal::scrap_key(number, place), &row)?;
         } else if is_in(Table::Beginning) && decode::<Beginning>(&row).is_some() {
             rows.put_bytes(&moved(Table::Beginning), &row)?;
         } else if is_in(Table::Statement) && decode::<Statement>(&row).is_some() {

@@ -192,6 +192,7 @@ fn a_garbled_scrap_costs_only_itself_and_what_follows_from_it() {
     let mut sound = rows.scan(&[], &[u8::MAX], 99).unwrap();
     sound.retain(|(key, _)| bin.is_signed(key));
     let first = sound.iter().position(|(key, _)| bin.log_of(key).is_some()).unwrap();
+    let mut left = 0;
     for at in 0..sound[first].1.len() {
         let (mut scraps, disk) = (sound.clone(), MemoryDisk::default());
         scraps[first].1[at] ^= 1;
@@ -201,5 +202,24 @@ fn a_garbled_scrap_costs_only_itself_and_what_follows_from_it() {
         forgetting::take_back_tail(&mut journal, rows).unwrap();
         let tips = journal.tips();
         assert!(tips.contains(&all[1]) && tips.iter().all(|it| all.contains(it)), "{at}");
+        left += journal.tails().count();
     }
+    assert!(left <= 1, "only one that names an unknown device may stay, but {left} have");
+}
+
+/// A salvage writes, and takes room twice for a while.
+#[test]
+#[should_panic = "the save is gone"]
+fn known_issue_a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full()
+ {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = later_save(&mut trio, &people);
+    for site in [A, B] {
+        trio.full[site.index()].store(true, SeqCst);
+        trio.fail_read(site, &people);
+        trio.full[site.index()].store(false, SeqCst);
+    }
+    trio.run(2 * OUT_MS);
+    assert!(trio.synced_copies(&people, head) > 0, "the save is gone");
 }
