@@ -1,6 +1,6 @@
 # A compaction makes a guardian change wait a second week
 
-Open. Found by the hostile simulator at 60aa85cc: `releases --cells` 41009641, "stuck: line 3 on device-0 never ends: SetGuardians". Nothing is lost, and the change does end, a week late.
+Found by the hostile simulator at 60aa85cc: `releases --cells` 41009641, "stuck: line 3 on device-0 never ends: SetGuardians". Nothing is lost, and the change does end, a week late.
 
 **Cause.** A compaction gives way to an open change for 14 days. `gives_way` counts those from when the compaction fell due, and not from when the change was proposed.
 So a change that is proposed late in that time has less than the week for which guardians wait for a silent one's word (R10). The compaction's commit ends the epoch.
@@ -23,13 +23,13 @@ The checker is right, and is unchanged.
 At 1f96463d line 1 ends on day 62, so line 3 has all of the 14 days. 8ddc2c31 and 254d9ac7 came after 9be7bda3. The door (afad4601) and 553b648c came before it, and may have shifted the seed, which was not bisected.
 The test shows the same with no cell, no door and no lost frame.
 
-**Cures.** None is built. Each changes when space comes back, and needs the runs of `months` and `consent`.
+**Fix.** While a proposed deal waits for a silent guardian's word, a compaction or release gives way for 28 days. A deal that is proposed within the first 14 so gets its week, and one that is proposed later meets the compaction at once.
+It needs no stored field, and holds for another device's deal too. **Cost:** beside such a deal, space can come back 14 days later. These were the other options:
 
 | Cure | What it costs |
 | --- | --- |
 | Count the 14 days from the change's proposal. | A row of changes holds compactions and releases back without bound, even in a full journal. |
-| Give way once more, to the change that is proposed when the 14 days end. | A stored field. This looks best. |
+| Give way once more, to the change that is proposed when the 14 days end. | A stored field. |
 | Let guardians carry a week over to the next proposal. | The new deal has new shares, so a slow guardian would get less than its week to check its own (R10). |
 
-**Tests.** `known_issue_an_overdue_compaction_costs_a_guardian_change_no_second_week`. Its neighbour, `a_second_change_waits_a_week_for_a_sleeper_and_two_at_most_beside_a_compaction`,
-shows that the change ends in time without the overwritten value, and after the second week with it.
+**Test.** `a_second_change_waits_one_week_for_a_sleeper_also_beside_an_overdue_compaction`.

@@ -22,10 +22,7 @@ impl Guardian<'_> {
         let Some(Change::Deal { circle, .. }) = poll.proposal(id).and_then(Proposal::change) else {
             return Ok(false);
         };
-        let mut has_silence = false;
-        for seat in journal.stayers(circle) {
-            has_silence |= self.env.owes_word_on_share(journal, poll, (id, seat.key))?;
-        }
+        let has_silence = self.env.awaits_word(journal, poll, id)?;
         let mut newcomers =
             circle.guardians.iter().filter(|it| journal.epoch.seat(it.key).is_none());
         let readiness = Readiness {
@@ -96,6 +93,22 @@ impl Guardian<'_> {
 }
 
 impl Env {
+    /// Whether proposal `id` is a deal that waits for any guardian to say that its share opens.
+    pub(in crate::node) fn awaits_word(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        id: ProposalId,
+    ) -> Result<bool> {
+        let mut awaits = false;
+        if let Some(Change::Deal { circle, .. }) = poll.proposal(id).and_then(Proposal::change) {
+            for seat in journal.stayers(circle) {
+                awaits |= self.owes_word_on_share(journal, poll, (id, seat.key))?;
+            }
+        }
+        Ok(awaits)
+    }
+
     /// Whether deal `id` waits for the guardian in `seat` to say that its share opens.
     pub(in crate::node) fn owes_word_on_share(
         &mut self,

@@ -75,20 +75,14 @@ fn a_week_into_a_second_change(overwrites: bool) -> (World, OperationId) {
 }
 
 #[test]
-fn a_second_change_waits_a_week_for_a_sleeper_and_two_at_most_beside_a_compaction() {
-    let (world, change) = a_week_into_a_second_change(false);
-    assert!(world.done(OWNER, change));
-    let (mut world, change) = a_week_into_a_second_change(true);
-    world.pass_a_week();
-    assert!(world.done(OWNER, change));
-    assert_eq!(world.call(OWNER, Node::space).unwrap().waiting_bytes, 100_000);
-}
-
-#[test]
-#[should_panic(expected = "its week has begun again")]
-fn known_issue_an_overdue_compaction_costs_a_guardian_change_no_second_week() {
-    let (world, change) = a_week_into_a_second_change(true);
-    assert!(world.done(OWNER, change), "its week has begun again");
+fn a_second_change_waits_one_week_for_a_sleeper_also_beside_an_overdue_compaction() {
+    for overwrites in [false, true] {
+        let (mut world, change) = a_week_into_a_second_change(overwrites);
+        assert!(world.done(OWNER, change), "its week has begun again");
+        world.run_for(60_000);
+        let waiting_bytes = world.call(OWNER, Node::space).unwrap().waiting_bytes;
+        assert_eq!(waiting_bytes, if overwrites { 100_000 } else { 0 });
+    }
 }
 
 #[test]

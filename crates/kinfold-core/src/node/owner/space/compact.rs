@@ -324,7 +324,14 @@ impl Owner<'_> {
         device: &Device,
         due_s: u64,
     ) -> Result<bool> {
-        let is_overdue = self.env.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
+        // A deal that was proposed late in that time still gets its week for a silent guardian (R10).
+        let mut patience_s = GIVE_WAY_S;
+        for id in poll.proposals.keys() {
+            if self.env.awaits_word(journal, poll, *id)? {
+                patience_s = 2 * GIVE_WAY_S;
+            }
+        }
+        let is_overdue = self.env.steady_s() >= due_s.saturating_add(patience_s);
         let mut own = self.env.vault.own().open.iter();
         let asks = own
             .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
