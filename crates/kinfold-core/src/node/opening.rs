@@ -156,6 +156,7 @@ impl Node {
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.
     fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         self.repairer().forget_consents(journal)?;
+        self.env.doubt_stance_holders(journal)?;
         self.repairer().unsay(journal, doubt)?;
         self.repairer().shed_foreign_keys(journal)?;
         if self.env.standing(journal.id).is_repairing() {

@@ -1,7 +1,7 @@
 //! For how long peers have held a request that this guardian's stance passes on (R12).
 //!
 //! The waiting period is the owner's time to object. So the time between two looks counts only if a mailbox of the
-//! home, or one of her devices, attests it: it held the request at both, in one generation, and has answered
+//! home, or each of her devices, attests it: it held the request at both, in one generation, and has answered
 //! whenever this guardian tried it in between. All other time is lost, and lost waits need a second yes.
 
 #[cfg(test)]
@@ -25,7 +25,7 @@ const LOST_WAITS_MAX: u64 = 2;
 pub(in crate::node) enum Reach {
     /// A mailbox of the home.
     Home,
-    /// One of the owner's.
+    /// One of the owner's. It attests only together with her others, since the thief may have it.
     Device,
     /// A peer that the owner need never dial. It attests nothing, and shows only that time passes.
     Other,
@@ -125,7 +125,12 @@ impl StanceHolders {
 
     /// Counts up to the last look. Returns the time up to which it has counted, and how much of `wait_s` was left
     /// then. Until the phone `has_heard_all` mailboxes, one of them may yet show more than the others.
-    pub fn count(&mut self, wait_s: u64, has_heard_all: bool, now_s: u64) -> (u64, u64) {
+    pub fn count(
+        &mut self,
+        (wait_s, devices): (u64, &[PeerKey]),
+        has_heard_all: bool,
+        now_s: u64,
+    ) -> (u64, u64) {
         if self.counted_s.is_none() {
             self.begin(now_s);
         }
@@ -136,12 +141,15 @@ impl StanceHolders {
         if self.stage == Stage::SecondYes {
             return (looked_s, wait_s.saturating_sub(self.passed_s));
         }
-        let fresh = self
-            .holders
-            .values()
-            .filter(|it| it.last.reach < Reach::Other && it.last.at_s > counted_s);
-        let best = fresh
-            .map(|it| (it.since_s.max(counted_s), it.last.at_s))
+        let span = |it: &Holding| (it.since_s, it.last.at_s);
+        let by_devices = devices.iter().map(|it| self.holders.get(it).map(span));
+        let by_devices = by_devices.reduce(|all, next| {
+            all.zip(next).map(|(all, next)| (all.0.max(next.0), all.1.min(next.1)))
+        });
+        let by_home = self.holders.values().filter(|it| it.last.reach == Reach::Home).map(span);
+        let best = (by_home.chain(by_devices.flatten()))
+            .filter(|(from_s, to_s)| *to_s > counted_s && from_s <= to_s)
+            .map(|(from_s, to_s)| (from_s.max(counted_s), to_s))
             .min_by_key(|(from_s, to_s)| (*from_s, !to_s));
         if let Some((from_s, to_s)) = best.filter(|it| has_heard_all || it.0 == counted_s) {
             self.shown_s += to_s.saturating_sub(from_s);
@@ -197,9 +205,18 @@ impl Env {
             let known = &self.vault.record(journal.id)?.guardian.requests;
             all.retain(|request, _| known.iter().any(|(it, _)| it.id() == *request));
             self.rows.put(&row, &all)?;
+            // The vault moves on, so that a data folder without a break is known to be old.
+            self.vault.record_mut(journal.id)?;
             self.due.insert(journal.id);
         }
         Ok(result)
+    }
+
+    /// Call it for a data folder that may be old, and so may lack a break with any peer.
+    pub fn doubt_stance_holders(&mut self, journal: &Journal) -> Result<()> {
+        self.held_back(journal).into_iter().try_for_each(|request| {
+            self.with_stance_holders(journal, request, |it| it.holders.clear())
+        })
     }
 
     /// Whether the wait of this guardian's yes to `request` was lost, so that its person is asked again.

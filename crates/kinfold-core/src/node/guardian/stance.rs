@@ -9,7 +9,7 @@ use crate::node::env::stance_holders::Stage;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
-use crate::{Answer, Event, Hash, JournalId, Result};
+use crate::{Answer, Event, Hash, JournalId, Request, Result};
 
 /// A phone that stays online looks at least this often in one wait.
 const LOOKS_MIN: u64 = 4;
@@ -120,12 +120,14 @@ impl Guardian<'_> {
     }
 
     /// What becomes of a yes that was to be held back `until_s`, given how long peers have shown its request.
-    fn count_wait(&mut self, journal: &Journal, request: Hash, until_s: u64) -> Result<Answer> {
+    fn count_wait(&mut self, journal: &Journal, request: &Request, until_s: u64) -> Result<Answer> {
+        let devices = journal.epoch.devices.iter().map(|it| it.seat.phone());
+        let devices = Vec::from_iter(devices.filter(|it| *it != request.seat.phone()));
         let (wait_s, now_s) = (journal.epoch.circle.wait_s, self.env.steady_s());
         let has_heard_all = !(self.heard.put_off_vote(self.env) || self.heard.is_fetching);
         let ((counted_s, left_s), looked_s, stage) =
-            self.env.with_stance_holders(journal, request, |it| {
-                (it.count(wait_s, has_heard_all, now_s), it.looked_s(), it.stage)
+            self.env.with_stance_holders(journal, request.id(), |it| {
+                (it.count((wait_s, &devices), has_heard_all, now_s), it.looked_s(), it.stage)
             })?;
         if stage == Stage::AskedAgain {
             self.env.emit(Event::Asked(journal.id));
@@ -190,9 +192,7 @@ impl Guardian<'_> {
                     *answer = Answer::Approved;
                 }
                 Answer::Waiting(UNTIMED) => {}
-                Answer::Waiting(until_s) => {
-                    *answer = self.count_wait(journal, request.id(), until_s)?
-                }
+                Answer::Waiting(until_s) => *answer = self.count_wait(journal, request, until_s)?,
                 _ => {}
             }
         }

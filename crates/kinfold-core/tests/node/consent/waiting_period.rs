@@ -284,6 +284,71 @@ fn the_owners_own_device_attests_a_wait() {
     }
 }
 
+#[test]
+fn two_devices_do_so_only_together_since_the_thief_may_have_one() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 2 * 24 * 3600);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.recover(THIEFS, &YES);
+    world.set_online(RELAY, false);
+    for _ in 0..2 {
+        world.only(&[SECOND, 2, 3, 4]);
+        world.run_for(120_000);
+        assert_eq!(world.status(2).epoch, Some(0), "the owner never saw it");
+        world.only(&[]);
+        world.pass(2 * 24 * 3600);
+    }
+    // The next request has both devices in reach.
+    world.recover(SPARE[1], &YES);
+    for epoch in [0, 1] {
+        world.only(&[OWNER, SECOND, 2, 3, 4]);
+        world.run_for(120_000);
+        assert_eq!(world.status(2).epoch, Some(epoch));
+        world.only(&[]);
+        world.pass(2 * 24 * 3600);
+    }
+}
+
+#[test]
+fn a_data_folder_that_is_put_back_hides_no_outage_that_its_guardian_has_met() {
+    assert_waits_again(1, |world| {
+        let backups = YES.map(|guardian| world.peers[guardian].disk.snapshot());
+        world.set_online(RELAY, false);
+        pass_days(world, 2, &YES);
+        world.only(&[]);
+        for (guardian, backup) in YES.into_iter().zip(&backups) {
+            world.peers[guardian].disk.restore_data(backup);
+            world.restart(guardian);
+        }
+        world.set_online(RELAY, true);
+    });
+}
+
+/// The wait is right, but the hosts never stop sending.
+#[test]
+#[should_panic(expected = "the nodes never came to rest")]
+fn known_issue_a_wait_runs_beside_two_full_disks_of_a_cell_only_if_the_owner_can_see_the_request() {
+    let mut world = crate::cells::unfounded();
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
+    world.only(&ALONE);
+    world.only(&[]);
+    world.recover(THIEFS, &YES);
+    assert!(!has_won(&mut world, 0));
+    world.only(&[]);
+    let full = &crate::cells::TWINS[..2];
+    full.iter().for_each(|relay| world.peers[*relay].disk.set_full(true));
+    world.run_for(60_000);
+    world.put(OWNER, "note", b"hers");
+    (0..2).for_each(|_| pass_days(&mut world, 1, &[OWNER]));
+    let has_seen = !world.call(OWNER, Node::questions).unwrap().is_empty();
+    world.only(&[]);
+    full.iter().for_each(|relay| world.peers[*relay].disk.set_full(false));
+    world.run_for(60_000);
+    assert!(has_seen || !has_won(&mut world, 0), "the owner never saw it");
+    assert!((0..3).any(|_| has_won(&mut world, 1)));
+}
+
 /// A limit of trust: everybody holds the same as after two quiet days.
 #[test]
 #[should_panic(expected = "the owner never saw it")]

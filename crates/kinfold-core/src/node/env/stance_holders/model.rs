@@ -44,7 +44,10 @@ impl State {
     }
 
     fn count(&mut self, has_heard_all: bool) -> u64 {
-        let (_, left_s) = self.holders.count(WAIT_S, has_heard_all, self.now_s);
+        // A second peer that shows the owner nothing may be the stolen one of two devices.
+        let is_enough = self.other == Reach::Device || self.rule == Rule::AnyMemberAttests;
+        let devices = &[PeerKey([1; 32]), PeerKey([2; 32])][..2 - usize::from(is_enough)];
+        let (_, left_s) = self.holders.count((WAIT_S, devices), has_heard_all, self.now_s);
         if self.rule == Rule::NeedsNoSecondYes && self.holders.stage == Stage::AskedAgain {
             self.holders.begin(self.now_s);
         }
@@ -77,7 +80,7 @@ impl State {
         let (key, peer) = (PeerKey([at as u8; 32]), self.peers[at]);
         let mark = if self.rule == Rule::IgnoresGenerations { 0 } else { peer.generation };
         let reach = match [Reach::Home, self.other][at] {
-            Reach::Other if self.rule == Rule::AnyMemberAttests => Reach::Device,
+            Reach::Other => Reach::Device,
             reach => reach,
         };
         self.holders.note_answer(key, self.now_s, 0);
