@@ -49,3 +49,9 @@ Its bytes are encrypted, and a deletion erases the guardians' shares. A service 
 | `review` skips a replaced key, and a successor's copy | Real, and [fixed](bugs/review-misses-a-thiefs-writes.md). |
 | A device that is behind withholds nothing for its queued removal | Real, and [fixed](bugs/stolen-device-reads-past-its-removal.md). |
 | A `recover` that is refused at once costs an invited phone its seat | Cured already, by reading: `check_may_win` now comes before the first write. |
+| A guardian whose data folder is put back forgets the breaks in a wait, and a stolen device attests one | Both real, and [fixed](bugs/wait-counts-what-the-owner-could-not-see.md). |
+| A cell with two full or hung disks counts toward a wait | Not with full ones: a test of that passed unchanged, until later work on cells made it [meet another bug](bugs/cell-with-two-full-disks-never-rests.md). A hung twin counts as out of reach, which ends the third's spell. That was only read. |
+| An overdue compaction costs a guardian change a second week | Real, and [fixed](bugs/compaction-restarts-a-deals-week.md). |
+| Relays and guardians with different fills block a recovery | Not tried here. It belongs to [the tails](tails.md). |
+
+Looking for the busy relay's mistake elsewhere found two more: it held revocations back, and could [block a recovery](bugs/busy-relay-blocks-a-recovery.md).

@@ -218,8 +218,8 @@ pub(crate) enum Table {
     PassedOver = 160,
     /// On a device: the salt of the backup that its draft was made from, and the tips that this made.
     RestoredFrom = 161,
-    /// On a device: until when it saves nothing while a peer may bring its missing saves.
-    OwnSavesAwaited = 177,
+    /// On a phone: until when it waits for facts that a peer has named.
+    Patience = 177,
 }
 
 /// All keys but those of a device's index fit in place.

@@ -4,6 +4,7 @@
 //! hands those to `Net` when it has finished with the journal.
 
 use super::Env;
+use super::patience::Awaited;
 use super::timers::Timer;
 use crate::journal::Journal;
 use crate::statement::Statement;
@@ -156,7 +157,7 @@ impl Heard {
 
     /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
     /// closing may name what the removed device wrote afterwards. So none stands in for one of the
-    /// commit's own while the facts of that may still come.
+    /// commit's own while the facts of that may still come, unless peers have refused them for a day.
     pub fn closings_to_take_over(
         &mut self,
         env: &mut Env,
@@ -171,10 +172,16 @@ impl Heard {
             return Ok(closings);
         }
         let lacking = journal.lacking_of_commit(&mut env.rows, number)?;
-        let may_come = self.lacking.iter().any(|(tip, cause)| {
+        let offers = self.lacking.iter().filter(|(tip, cause)| {
             (!self.has_drained || *cause == Cause::Metered)
                 && lacking.iter().any(|head| head.log == tip.log && head.seq <= tip.seq)
         });
+        let mut causes = offers.map(|(_, cause)| *cause).peekable();
+        let is_offered = causes.peek().is_some();
+        let is_refused = causes.all(|it| [Cause::Busy, Cause::Unreachable].contains(&it));
+        let stage = (number, lacking.iter().map(|head| journal.highest(head.log)).sum());
+        let may_come = is_offered
+            && !(is_refused && env.has_waited_for(journal, Awaited::ClosedFacts, stage)?);
         let waits = may_come || (!lacking.is_empty() && self.put_off_vote(env));
         Ok(closings.filter(|_| !waits))
     }

@@ -5,6 +5,7 @@ pub(super) mod calm;
 pub(super) mod heard;
 pub(super) mod journal_home;
 pub(super) mod mailboxes;
+pub(super) mod patience;
 pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;

@@ -251,7 +251,10 @@ impl Net {
         let (id, now_ms) = (journal.id, env.now.monotonic_ms);
         let asked = self.end_question(env, id, link);
         self.stop_giving(id, link);
-        self.blame_lacking(id, link, |_| Cause::Busy);
+        if self.blame_lacking(id, link, |_| Cause::Busy) {
+            // A duty may wait only so long for those.
+            self.nudge(env, id);
+        }
         let Some((channel, state)) = self.ends(id, link) else { return };
         if asked.is_some() {
             channel.owe_question();

@@ -1,10 +1,9 @@
 //! Whether the data folder holds all that the vault remembers of a journal (R14).
 
 use crate::journal::{Ancestry, Journal};
-use crate::limits::OWN_SAVES_WAIT_S;
-use crate::node::env::timers::Timer;
+use crate::node::env::patience::Awaited;
 use crate::node::{Env, Repairer, guardian, owner};
-use crate::rows::{Dirty, Table};
+use crate::rows::Dirty;
 use crate::{Event, Head, Lane, Result, Role};
 
 impl Repairer<'_> {
@@ -92,9 +91,8 @@ impl Repairer<'_> {
         let (device, is_draft) = (record.device.clone(), record.founding.is_some());
         let heard = self.net.heard(self.env, journal.id);
         let is_asked = heard.has_drained;
-        let wait = journal.key(Table::OwnSavesAwaited);
-        if was_behind && self.env.rows.get::<u64>(&wait)?.is_some() {
-            self.env.rows.delete(&wait)?;
+        if was_behind {
+            self.env.forget_wait(journal, Awaited::OwnSaves)?;
         }
         if !was_behind && !is_asked && device.saves_meanwhile {
             return Ok(());
@@ -109,7 +107,7 @@ impl Repairer<'_> {
         let is_overdue = unsure
             && heard.has_fetched
             && !is_behind
-            && self.env.has_waited_for_own_saves(journal)?;
+            && self.env.has_waited_for(journal, Awaited::OwnSaves, (0, 0))?;
         let awaits_large =
             is_asked && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head));
         // Its next saves dismiss those, so they need not hold those up.
@@ -128,22 +126,6 @@ impl Repairer<'_> {
 }
 
 impl Env {
-    /// Begins or ends the wait for a peer that names this device's missing saves. A bad relay may never send them.
-    fn has_waited_for_own_saves(&mut self, journal: &Journal) -> Result<bool> {
-        let row = journal.key(Table::OwnSavesAwaited);
-        let begun = self.rows.get::<u64>(&row)?;
-        let until_s = begun.unwrap_or(self.end_of_wait(OWN_SAVES_WAIT_S));
-        if begun.is_none() {
-            self.rows.put(&row, &until_s)?;
-        }
-        let left_s = until_s.saturating_sub(self.steady_s());
-        if left_s > 0 {
-            self.vault.keep_clock();
-            self.arm(Timer::Due(journal.id), left_s * 1000);
-        }
-        Ok(left_s == 0)
-    }
-
     /// Makes the vault remember the view that is about to be shown.
     pub(in crate::node) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
         if self.index_unsynced {

@@ -160,6 +160,29 @@ fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
     }
 }
 
+#[test]
+fn a_relay_that_stays_busy_with_what_a_lost_closer_has_named_delays_a_recovery_by_a_day() {
+    let mut world = with_a_note();
+    world.set_online(PHONES + 1, false);
+    world.put(OWNER, "film", &bytes(1, 3_000_000));
+    world.wake(&[OWNER, 2]);
+    lose(&mut world, &[OWNER, SECOND]);
+    world.peers[PHONES].config.limits.transfers_max = 0;
+    world.restart(PHONES);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    until_committed(&mut world, &[2, 3, 4]);
+    lose(&mut world, &[2]);
+    world.set_online(PHONES + 1, true);
+    for is_done in [false, true] {
+        world.only(&[3, 4, 5, NEW]);
+        world.run_for(300_000);
+        assert_eq!(world.done(NEW, recovery), is_done);
+        world.only(&[]);
+        world.pass(DAY_S);
+    }
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+}
+
 /// A recovery commits through one relay. The other has missed that and, unless it `has_closings`, all
 /// closings too. The thief writes through it, and a late guardian makes the commit again there.
 fn after_a_second_commit(has_closings: bool) -> World {
