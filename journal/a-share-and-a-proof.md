@@ -52,9 +52,7 @@ Both messages are hints. Nothing is asked or stored while a journal is within it
 
 ## What is left
 
-- **Tails.** A run is signed on its last fact, so one that goes on past a proven fact is taken whole. A thief can sign each fact of a named fork with a junk fact after it, and a bad relay can give those: `known_issue_a_bad_relay_that_gives_a_tail_with_each_named_fact_cannot_block_a_recovery`.
-  Refusing tails would let him block a recovery alone, by leaving such runs on the honest relay. Only a relay that a token names, and the phone has not chosen, is refused them.
-  [tails.md](tails.md) has the cures that were weighed, and what the one that is left needs.
+Three more holes were closed later: [tails](tails.md), [logs that multiply](bugs/logs-multiply-with-each-commit.md), and [orphans beyond a lowered share](bugs/named-orphans-fill-a-guardians-phone.md).
+
 - **More than 12 shares.** Each newcomer that a thief fills adds one, and so does a guardian that he fills again after it has lost its data folder.
-- **Thefts without end.** Each still uses up to 9 of 22 parts of the free logs.
-- **Orphans that left the quota** do not count against a phone's lowered share. A thief with altered software who makes and then names those reaches 9 quotas at each guardian, or 20 GiB with nine.
+- **Thefts without end.** Each still uses up to 9 of 22 parts of the free logs, and half as many again with altered software.

@@ -1,23 +1,64 @@
-# Tails: why no small rule ends them
+# Tails, and the bypass round them
 
-**Decision:** none yet. A thief with altered software and a bad relay can still [block a recovery](a-share-and-a-proof.md#what-is-left). Only the first option below was built. The others were argued.
+**Decision:** past its share, a phone takes no tail. If a mailbox has a named fact only with one, it asks the guardians for their own runs, and passes those on under their signatures. Such a run is a **bypass**.
 
 A **tail** is the part of a run that goes on past a proven fact. It has the only signature, so a phone takes both or neither.
+[Proofs](a-share-and-a-proof.md) let tails in. A thief could sign each fact of a named fork with junk behind it, and a bad relay could fill each guardian's reserve with that.
+
+## The rule (R16)
+
+1. Past its share, a phone takes a mailbox's run only if its last fact is proven.
+2. With each question it then says which heads it has proven (`Named`). The mailbox sends what is below those first, and joins no run past them.
+3. In each branch, one stored run at most crosses that line. The mailbox notes those stretches, and tells its members (`BypassesWanted`).
+4. A guardian that holds one replies with its own runs, each under its seat's signature (`Bypass`). The mailbox keeps them for that phone, until it has them or the next commit comes.
+5. The phone takes a bypass as that guardian's gift. It still checks the device's signature.
+
+In a cell, the phone's relay tells its twins what is wanted, and they pass on the bypasses that they get. No round waits for either, and the phone's next question makes up for a loss.
+The first build left that out, since phones pick a site at random. But phones that stay online stay at their sites, and the test with a cell never ended.
+
+**Nothing else takes the room.** All that a phone takes past its share ends with a fact that a guardian holds, and so do a guardian's own tails. So n guardians hold n shares at most, which is the earlier argument without its exception.
+
+**What closings name arrives.** A live guardian holds each fact that its closing names, in some run. The mailbox needs nothing but that run, and need not have room for it as facts.
+The stretches go ancestors first, so what a mailbox keeps for a phone can always be used. It stops asking at 32 MiB for each phone, so a thief's devices take no guardian's turn.
+
+**A lost guardian.** Only the mailbox may have a named fact, and only with a tail. Guardians then take over from the closings of those that are left, as after a wipe.
+But the new phone may have taken that tail within its share, and signed a base above it. It gets `BypassesWanted` too, and signs the second base that it already signs when a peer has no room.
+The first base stays on the mailbox, and no guardian can take it. That failed all their wakes in the first build, so it now counts as an orphan does.
+
+## The checks
+
+`journal/tests/models/tails.rs` runs the real intake and the real mailbox. The thief cuts a log of three facts into runs in every way, with or without junk, differently for the guardian and the mailbox, and a bad relay lies before and after.
+In all 3,456 cases the phone gets every named fact and nothing that the guardian lacks. It fails without bypasses, without `Named`, or if a bypass needs no guardian's key.
+
+The model found a mistake in the first build. A guardian's own run can leave the named way amid a stretch, and the guardian then skipped the facts beside that tail.
+
+In `tests/node/space/thefts.rs`, whole nodes recover while the mailboxes get a guardian's fill with tails after each wipe. That takes no altered software: a stolen phone saves once more, and its runs are joined as they travel.
+
+A bypass can end with a save that the mailbox lacks. So it goes behind the open removals and the revocations, and only to a mailbox with the same commits (R11). `tests/agreement/leaving.rs` has that step.
+
+## Options
+
+Only the first and the last were built.
 
 | Option | Verdict |
 | --- | --- |
-| Refuse all tails past the share | The expected failure then passes, and `a_named_fact_passes_an_honest_mailbox_that_has_it_only_with_a_tail` fails. A mailbox that has a fact is never given it again, so the thief needs no bad relay. |
+| Refuse all tails past the share, and nothing else | A mailbox that has a fact is never given it again, so the thief needs no bad relay. |
 | One room for all tails | The bad relay fills it first, and he leaves one tail on the honest relay. |
 | A room for each relay's tails | A phone cannot tell the relays apart, so both get as much, T. Each of n guardians passes the bad relay's T on to the honest one, whose copies of named facts then have n times T. No T is enough. |
-| Keep a tail's hashes, and not its facts | That takes no logs, but up to 32 KB for a fact that weighs 128 bytes. |
+| The same, if guardians name the tails that they hold | That ends the n times. But each wipe of the honest relay uses up its room again, and a guardian's phone needs a share more for each relay and guardian. |
+| A room that grows each day, or in step with the other relay's | The first has no bound. In the second, a bad relay that gives nothing stops the honest one. |
+| Holders keep the shortest tail that anyone has, and let the others go | Replicas would have to compare signatures as well as facts. And a guardian may have closed on a tail before a shorter one comes. |
+| Keep a tail's hashes, and not its facts | That takes no logs, but up to 32 KB for a fact that weighs 128 bytes. One such witness for each branch would do only if facts travelled newest first. |
 | Check the signature, and keep only the proven facts | The phone could not pass them on, and would close epochs on them all the same. |
-| Let a proof stand for the signature | A lying guardian could then write in a device's name. |
-| A mailbox asks guardians for their own runs, and phones refuse tails | It is the only one whose bounds close, since a guardian names what it holds. It needs the four parts below. |
+| Only the new phone does that, and guardians wait | A thief commits one rotation first. No guardian can close the recovery until it has taken that over (R10). |
+| Let a proof, or a guardian's signature alone, stand for the device's | A lying guardian could then write in a device's name. |
+| A mailbox keeps the guardians' signatures inside its own runs | Its bounds close, but it has four parts: further signatures in stored runs, twins that compare them, runs that cross branches and objects, and closings that name the ends of orphans' runs. |
+| Phones and guardians ask and answer by letters | Twins would share those. But a phone learns of one tail in each fork at a time, so 64 tails take 64 rounds of guardians' wakes. |
+| **A mailbox keeps the guardians' whole runs apart** | The same bounds. No stored run changes, none is put together, and the guardian's signature on the run replaces a closing that names its end. So R11 stays as it was. |
 
-1. A mailbox keeps further signatures inside its stored runs, and asks each closer for those at the ends of its own runs.
-2. Twins compare and pass on those signatures. Otherwise the guardian may give them to one site, and the new phone ask another.
-3. A mailbox sends named facts in runs that end at such a signature. One guardian's run may cross several of the mailbox's branches, and may end amid a row whose bodies lie in an object.
-4. **Guardians must also name the ends of their orphans' runs.** Runs are joined as they travel, so every holder that is left may have a base's parent only with an orphan behind it. No closing names that orphan.
-   Without this part, refusing tails would block a recovery after an ordinary removal, once a thief has filled the new phone's share. It changes what a closing says, so R11 needs its model run again.
+## What it costs
 
-Parts 1 to 3 are of no use until phones refuse tails, and that is safe only with all four.
+- A recovery past the share waits for one more wake of a guardian that holds the tailed facts, and of the phone that lacks them. It takes another for each 32 MiB of bypasses.
+- Guardians of 0.9.0 give none. Past the share, a recovery that meets a tail waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
+- A guardian that has lost its data folder, and is past its share again, cannot take back a fact that no other guardian holds and the mailbox has only with a tail. It then needs a new seat, as if the mailbox had been wiped.
+- A mailbox looks up one more row for each question. It keeps up to 33 MiB for each member and nine newcomers, outside the journal's own bound.

@@ -151,7 +151,6 @@ After the commit, a save whose key the removed device has still goes only after 
 This stops a stolen device that only syncs. It gets facts again in these cases:
 
 - The thief removes the remover in turn. That same rule gives the owner her facts back if he strikes first.
-- The thief gets the facts through another phone, which he proposes as a guardian.
 - Another proposal wins the epoch. The removal then holds again from the remover's next wake.
 - The removal is not proposed yet, because it is queued behind that of another device, or its remover has [no place left](../../docs/limits.md#fixed) for a proposal in this epoch.
 - A relay or phone of 0.9.0 has the save.

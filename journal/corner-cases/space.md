@@ -7,15 +7,16 @@ The corner cases and tests of [space.md](../../docs/protocol/space.md), which ha
 **Rule.** Past a bound, a phone answers `busy` with a time to try again, or `full`. A thief with a device can fill the quota, and can give each guardian different facts.
 A recovery must then gather all of them (R10). So each phone keeps a [**reserve**](../../docs/limits.md#disk) beyond the quota, with room for all that the guardians together can have taken from a thief. So does a relay.
 What a replica takes on anyone's word stays within its **share**: rows of 9 quotas, and a 22nd of the free logs.
+A branch that began past that share grows only by named facts, but for three of each current device, and half a share of those in all.
 
 | What may use the reserve | When |
 | --- | --- |
 | Commits and statements | Always |
-| Facts that closings name, or a quorum's receipts | If they come from a guardian, a leaver or one of the phone's own relays, and never from a device or a friend. While a delete is pending, one receipt is enough. Past the share, a relay's run must begin with a [proven](../a-share-and-a-proof.md) fact. On a relay, receipts alone count only up to 12 quotas. |
+| Facts that closings name, or a quorum's receipts | If they come from a guardian, a leaver or one of the phone's own relays, and never from a device or a friend. While a delete is pending, one receipt is enough. Past the share, a relay's run must end with a [proven](../a-share-and-a-proof.md) fact, or be a guardian's [bypass](../tails.md). On a relay, receipts alone count only up to 12 quotas. |
 | Orphans, which no compaction can free | Once the base for their device's removal has settled (R11). One quota of them for each [writer](#room-for-each-device) that has left, and 7 at most, counts against the reserve. Any more count against the quota. |
 | Chunks whose value never came | Devices count them with the orphans, once their seat has a base or a later log. |
 
-**Tests.** The model `src/journal/tests/models/room.rs`, the tests in `tests/node/space/`, and the simulator's `bounded` checker.
+**Tests.** The models `room.rs` and `tails.rs` in `src/journal/tests/models/`, the tests in `tests/node/space/`, and the simulator's `bounded` checker.
 
 ### Room for each device
 
@@ -37,7 +38,7 @@ A phone that [saves its orphans again](agreement.md#an-honest-phone-that-loses-i
 - A phone takes orphans past the allotments only within its share, and only if a guardian, a leaver or one of its own relays sends them. Until its share is used up, it has not caught up while one of those holds an orphan that it lacks.
   An orphan that does not fit, and that only a device or a friend offers, stays there and fails no wake.
 - A new device's base may descend from a thief's facts that only one guardian had. If that guardian is lost, nobody takes those facts from the device, so nobody can store the base.
-  When a peer says that it has no room, the device therefore signs a second base, from closings whose facts that peer holds. It drops the first once receipts for the second show that no quorum holds the first.
+  When a peer says that it has no room, or a mailbox that it lacks a bypass, the device therefore signs a second base, from closings whose facts that peer holds. It drops the first once receipts for the second show that no quorum holds the first.
   If a peer brings the first back, no save descends from it while it is pending.
 - Commits and statements have [a bound of their own](../../docs/limits.md#disk). Guardians stop approving by themselves before half of it is used, so a thief's rotations cannot fill it.
   Open proposals go with the next commit, so their size never stops a small proposal, such as a removal.

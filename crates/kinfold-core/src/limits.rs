@@ -116,6 +116,8 @@ pub const HEARD_SEATS_MAX: u32 = 64;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 32;
+/// The most logs that a device writes at a time: a main, a bulk and a spare one.
+pub(crate) const SEAT_LOGS_MAX: usize = 3;
 /// The most writers of one seat that each have a quota in its allotment: the first, and those after a lost
 /// data folder or a snapshot. Further ones share those quotas.
 pub const SEAT_WRITERS_MAX: usize = 3;
@@ -137,6 +139,10 @@ pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// A mailbox adds no further step to a trail once it has this much, or has read facts of the second weight for it.
 pub(crate) const TRAIL_BYTES_FULL: usize = 16 << 10;
 pub(crate) const TRAIL_WEIGHT_BYTES_FULL: u64 = 8 << 20;
+/// A mailbox asks for no further bypass for a phone that has yet to fetch this much of them.
+pub(crate) const BYPASS_BYTES_FULL: u64 = 32 << 20;
+/// A twin is told nothing about bypasses while this much waits to be sent to it.
+pub(crate) const BYPASS_QUEUE_BYTES_FULL: usize = TWIN_QUEUE_BYTES_MAX / 16;
 /// The most heads in one message or statement.
 pub const HEADS_MAX: usize = BRANCHES_MAX;
 /// The most statements that one question names.

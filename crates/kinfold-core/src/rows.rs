@@ -210,6 +210,10 @@ pub(crate) enum Table {
     Stranded = 122,
     /// On a phone, by hash: a fact that a guardian is proven to have named, and that has yet to come.
     Proven = 123,
+    /// The branches that began past the share of logs, and grow on anyone's word all the same.
+    Adopted = 124,
+    /// Number 0, in a mailbox, by phone: the facts that it lacks for want of a bypass, and then those bypasses.
+    Bypasses = 125,
     /// Number 0, in a mailbox of a cell: its slip, and for how long this relay has known of its last gap.
     Slip = 130,
     /// Number 0, in a mailbox of a cell: the digest that twins compare, for the depot's index.
@@ -302,6 +306,7 @@ impl Growth {
             HandoversAwaited,
             Pledge,
             Allotments,
+            Adopted,
         ];
         match is_in(&[Segment, Refill, Proven]) {
             true => Some(&mut self.fact_bytes),

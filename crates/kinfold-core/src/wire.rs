@@ -17,7 +17,7 @@ pub(crate) use self::registration::{Registration, Serial};
 pub(crate) use self::weight::Scales;
 use crate::chain::Beginning;
 use crate::fact::Run;
-use crate::journal::Holding;
+use crate::journal::{Bypass, Holding};
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX, REGISTRATION_BYTES_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
@@ -192,6 +192,15 @@ pub(crate) enum Message {
     Step(Run),
     /// From a service, ahead of any answer: [`Self::TakesTokens`] has yet to come from another cell.
     BookFollows,
+    /// To a mailbox, just before a question: the asker is past its share, and has room for what is below these heads.
+    Named(Vec<Head>),
+    /// From a mailbox with that many commits, after an answer or a bypass: such facts that it has only with a tail.
+    BypassesWanted {
+        chain: u64,
+        wanted: Vec<Stretch>,
+    },
+    /// From a guardian in reply, and from the mailbox in an answer.
+    Bypass(Box<Bypass>),
 }
 
 /// The least goes first.
@@ -473,6 +482,9 @@ impl Message {
                 | Self::Trace(_)
                 | Self::Step(_)
                 | Self::BookFollows
+                | Self::Named(_)
+                | Self::BypassesWanted { .. }
+                | Self::Bypass(_)
         )
     }
 
@@ -490,13 +502,15 @@ impl Message {
         match self {
             Self::Register(_) => length <= REGISTRATION_BYTES_MAX,
             Self::Run(run) | Self::Step(run) => run.is_well_formed() && run.is_whole(),
-            Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
+            Self::Bypass(it) => it.run.is_well_formed() && it.run.is_whole(),
+            Self::Wanted(wanted) | Self::BypassesWanted { wanted, .. } => wanted.len() <= HEADS_MAX,
             Self::Had(had) => had.heads.len() <= HEADS_MAX,
             Self::Lacks { lacks, .. } => lacks.len() <= ITEMS_MAX,
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
-            Self::Forgotten(heads) | Self::Outdated(heads) | Self::Trace(heads) => {
-                heads.len() <= HEADS_MAX
-            }
+            Self::Forgotten(heads)
+            | Self::Outdated(heads)
+            | Self::Trace(heads)
+            | Self::Named(heads) => heads.len() <= HEADS_MAX,
             Self::Done(done) => {
                 done.lacks.len() <= ITEMS_MAX
                     && done.pages.len() <= PAGE_SUMS_MAX

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Cut, Journal, Lineage};
+use super::{Branch, Cut, Journal, Lineage, Place};
 use crate::chain::Beginning;
 use crate::fact::Base;
 use crate::limits::HEADS_MAX;
@@ -58,6 +58,26 @@ impl Journal {
             }
         }
         (whole.len() == quorum).then(|| self.narrow_base(rows, epoch, whole)).transpose()
+    }
+
+    /// Whether `head` holds no save that can still be acknowledged: it is an orphan, or a base that the recovered
+    /// device has replaced with a settled one. That device begins each log with a base until then.
+    pub fn is_passed_over(&self, rows: &mut Rows, head: &Head) -> Result<bool> {
+        let (LogId { seat, .. }, since) = (head.log, self.root.room.since);
+        let is_recovered =
+            self.epoch.devices.iter().any(|it| (it.number, it.joined) == (seat, since));
+        for (tip, Branch { tip: Head { log, .. }, start, .. }) in self.branches() {
+            let first = Place { seq: 1, ..tip };
+            if (is_recovered && since > 0 && head.seq == 1)
+                && (log.seat, *start) == (seat, 0)
+                && log.device_stream() > head.log.device_stream()
+                && self.root.settled.has(first)
+                && self.segment(rows, first)?.run.base.is_some_and(|it| it.epoch == since)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(self.has_base_for(seat))
     }
 
     /// A base with just a quorum of `closings`, whose heads are all held. It always fits in a run.

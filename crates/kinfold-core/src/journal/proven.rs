@@ -4,6 +4,8 @@
 //! nothing shows whether it leads to such a head. A phone therefore *traces* the heads first: a mailbox sends the
 //! runs below them newest first, with hashes in place of bodies. A fact is *proven* if a guardian or a proven fact names it.
 
+use std::collections::BTreeSet;
+
 use super::{Journal, Place};
 use crate::fact::{FactBody, Run};
 use crate::limits::{HEADS_MAX, TRAIL_BYTES_FULL, TRAIL_WEIGHT_BYTES_FULL};
@@ -20,13 +22,15 @@ enum Stage {
 
 impl Journal {
     /// Notes as proven the heads that closings wait for, and these others that a guardian or this phone has named.
-    pub fn prove_named(&self, rows: &mut Rows, others: &[Head]) -> Result<()> {
+    /// Returns those that are not held.
+    pub fn prove_named(&self, rows: &mut Rows, others: &[Head]) -> Result<BTreeSet<Head>> {
+        let mut named = BTreeSet::from_iter(self.not_held(rows, others)?);
         let mut from = self.key(Table::Waiting);
         while let Some((key, head)) = self.next_awaited(rows, &from)? {
-            self.prove(rows, &head)?;
+            named.insert(head);
             from = key.next();
         }
-        others.iter().try_for_each(|head| self.prove(rows, head))
+        named.iter().try_for_each(|head| self.prove(rows, head)).map(|()| named)
     }
 
     /// The heads to trace next. If there are too many, `salt` chooses among them.

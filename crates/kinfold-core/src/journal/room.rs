@@ -1,4 +1,4 @@
-//! Which runs a replica has room for, and which saves a device (R16). The sizes are in [shares].
+//! Which runs a replica has room for, and which saves a device (R16). The sizes are in [shares], and the logs in [branches].
 //!
 //! A thief can give each replica different facts, and a take-over needs all that the guardians took. So a replica takes
 //! facts on anyone's word only within its *share*. Past that a fact must come from a guardian or be
@@ -8,26 +8,20 @@
 //! Deletes have room beyond the quota too, since only they make space come back. So have devices that
 //! save without having heard of each other, in their [allotments](super::allotments).
 
+mod branches;
 mod shares;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::branches::LogRoom;
+pub(crate) use self::branches::Starter;
 pub(crate) use self::shares::{Fill, Shares};
 use super::commits::Tenure;
 use super::{Journal, Place, Verdict};
 use crate::fact::Run;
-use crate::limits::{
-    BRANCH_SHARES, BRANCHES_MAX, DELETE_BYTES_MAX, JOURNAL_BRANCHES_MAX, Limits, SEAT_BRANCHES_MAX,
-    STATEMENT_BYTES_MAX,
-};
-use crate::roster::Epoch;
+use crate::limits::{DELETE_BYTES_MAX, Limits, STATEMENT_BYTES_MAX};
 use crate::rows::Rows;
 use crate::{FactId, Lane, Result};
-
-/// The reserve leaves this many branches for the generations to come.
-const BRANCHES_KEPT: usize = 16;
-/// The logs that a device needs: a main one and a bulk one.
-const LANES: usize = 2;
 
 /// The terms on which a replica takes facts.
 #[derive(Clone, Copy)]
@@ -64,12 +58,10 @@ pub(crate) struct Admission {
 pub(crate) enum Giver {
     /// A device or a friend. A stolen device has no end of forks, and nothing shows which one a closing waits for.
     Other,
-    /// A guardian, which holds no more than the guardians' shares.
+    /// A guardian, which holds no more than the guardians' shares. A mailbox may carry its [bypass](super::Bypass).
     Guardian,
     /// A mailbox, which a thief can fill anew after each wipe.
     Relay,
-    /// One that only a token has named, which a thief may have written.
-    ForeignRelay,
     /// A relay of the same cell, which may have confirmed them. They are taken beyond every bound, and count
     /// against what phones may give.
     Twin,
@@ -85,23 +77,13 @@ pub(crate) struct Room {
     pub save_bytes: u64,
 }
 
-/// Who starts a branch.
-#[derive(Clone, Copy)]
-pub(crate) enum Starter {
-    /// This device. It stops sooner than holders do, so that they take the logs that all devices
-    /// start at once.
-    Here,
-    Peer,
-}
-
 /// What a run would be to its journal.
 #[derive(Clone, Copy)]
 pub(super) struct Offer {
     pub tenure: Tenure,
     pub starts_branch: bool,
+    pub log_room: LogRoom,
     pub is_new_base: bool,
-    /// The first and the last of its facts that are not held.
-    pub first: FactId,
     pub last: FactId,
 }
 
@@ -112,16 +94,6 @@ pub(super) enum Fit {
     /// The same if it is past the replica's share.
     Reserve(Room),
     Nowhere(Verdict),
-}
-
-/// The last generation in which a seat was a device, and the branches that count against it.
-struct Generation {
-    /// Its first epoch.
-    first: Epoch,
-    /// The seat of each branch of its devices.
-    own: Vec<u32>,
-    /// How many branches of earlier generations a closing would still name.
-    earlier: usize,
 }
 
 impl Admission {
@@ -167,15 +139,16 @@ impl Journal {
         terms: Admission,
     ) -> Result<Fit> {
         let (room, weight_bytes) = (self.root.room, run.weight_bytes());
-        let crowded =
-            offer.starts_branch && !self.has_room_for_branch(rows, run.log.seat, Starter::Peer)?;
+        let crowded = offer.log_room == LogRoom::Crowded;
         if !crowded && weight_bytes <= terms.room_bytes {
             return Ok(Fit::Within(room));
         }
         let fits_share = !crowded && weight_bytes <= terms.share_bytes;
         let fits_reserve = terms.from != Giver::Other
             && weight_bytes <= terms.reserve_bytes
-            && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
+            && (!crowded
+                || !offer.starts_branch
+                || self.has_reserve_for_branch(rows, run.log.seat)?);
         // A closing that names a base does not name the logs below it.
         let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
         let is_needed = fits_reserve
@@ -224,12 +197,16 @@ impl Journal {
         Ok(room.map_or(nowhere, Fit::Within))
     }
 
-    /// Only the last fact of a run is signed. So one that goes on past a named head is taken whole, or not at all.
-    fn is_known_to_be_named(&self, rows: &mut Rows, offer: Offer, from: Giver) -> Result<bool> {
+    /// Only the last fact of a run is signed, so it is taken whole or not at all. One with a tail needs a bypass.
+    pub(super) fn is_known_to_be_named(
+        &self,
+        rows: &mut Rows,
+        offer: Offer,
+        from: Giver,
+    ) -> Result<bool> {
         match from {
             Giver::Guardian | Giver::Twin => Ok(true),
-            Giver::Relay => self.is_proven(rows, offer.first),
-            Giver::ForeignRelay => self.is_proven(rows, offer.last),
+            Giver::Relay => self.is_proven(rows, offer.last),
             Giver::Other => Ok(false),
         }
     }
@@ -306,61 +283,6 @@ impl Journal {
         }
         (self.root.room, self.dirty) = (room.with_saves(bytes, most_bytes), true);
         Ok(())
-    }
-
-    /// Whether `seat` may start a branch. One that is still to come counts as a current one.
-    pub fn has_room_for_branch(&self, rows: &mut Rows, seat: u32, by: Starter) -> Result<bool> {
-        let total = self.root.branches.len();
-        if total < SEAT_BRANCHES_MAX {
-            return Ok(true);
-        }
-        let Generation { first, own, earlier } = self.generation_of(rows, seat)?;
-        if total >= JOURNAL_BRANCHES_MAX
-            || own.len() + earlier >= BRANCHES_MAX
-            || own.iter().filter(|held| **held == seat).count() >= SEAT_BRANCHES_MAX
-        {
-            return Ok(false);
-        }
-        let share = (BRANCHES_MAX - earlier) / BRANCH_SHARES;
-        // Devices keep their logs through a guardian change, and those may fill the new share too.
-        // So a log for each lane is kept for the seats that come after them.
-        let stayed =
-            |seat| first.devices.iter().any(|d| d.number == seat && d.joined < first.number);
-        let share = if stayed(seat) { share.saturating_sub(LANES) } else { share };
-        let most = match by {
-            Starter::Here => share * 3 / 4,
-            Starter::Peer => share,
-        };
-        Ok(own.len() < most.max(LANES)
-            || (!stayed(seat) && own.iter().filter(|seat| !stayed(**seat)).count() < LANES))
-    }
-
-    /// Whether the reserve has room for a branch of `seat` that is past its generation's share.
-    fn has_reserve_for_branch(&self, rows: &mut Rows, seat: u32) -> Result<bool> {
-        let Generation { own, earlier, .. } = self.generation_of(rows, seat)?;
-        Ok(own.len() + earlier < BRANCHES_MAX - BRANCHES_KEPT
-            && self.root.branches.len() < JOURNAL_BRANCHES_MAX - BRANCHES_KEPT)
-    }
-
-    /// Later generations do not count. A new replica may get their logs first, and must still take
-    /// the earlier ones, without which it cannot take the base that retires them.
-    fn generation_of(&self, rows: &mut Rows, seat: u32) -> Result<Generation> {
-        let left = self.tenure(rows, seat)?.and_then(|tenure| tenure.left);
-        let mut last = self.epoch_at(rows, left.map_or(self.epoch.number, |left| left - 1))?;
-        let mut after = self.epoch.number + 1;
-        while last.number + 1 < after {
-            match self.epoch_at(rows, last.number.midpoint(after))? {
-                middle if middle.generation == last.generation => last = middle,
-                middle => after = middle.number,
-            }
-        }
-        let first = self.epoch_at(rows, last.generation)?;
-        let seats = self.root.branches.iter().map(|branch| branch.tip.log.seat);
-        let (own, earlier): (Vec<_>, Vec<_>) = seats
-            .filter(|seat| *seat < last.devices_seated)
-            .partition(|seat| *seat >= first.devices_seated || first.has_device(*seat));
-        let earlier = earlier.into_iter().filter(|seat| !self.has_base_for(*seat)).count();
-        Ok(Generation { first, own, earlier })
     }
 
     /// A run's row also has a position for each branch.

@@ -1,7 +1,7 @@
 //! Taking runs of facts in.
 
 use super::logs::{Lineage, SegmentIndex};
-use super::room::{Fit, Offer};
+use super::room::{Fit, LogRoom, Offer};
 use super::{Admission, Branch, Giver, Journal, News, Place, Segment, Verdict};
 use crate::fact::Run;
 use crate::limits::{LINEAGE_POSITIONS_MAX, STATEMENT_BYTES_MAX};
@@ -54,13 +54,9 @@ impl Journal {
             return Ok(Verdict::NeedsFacts);
         };
         let is_new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
-        let offer = Offer {
-            tenure,
-            starts_branch: !self.is_tip(after),
-            is_new_base,
-            first: ids[0],
-            last: last.fact,
-        };
+        let grows = after.filter(|_| self.is_tip(after)).map(|tip| tip.branch);
+        let (starts_branch, log_room) = (grows.is_none(), self.log_room(rows, log.seat, grows)?);
+        let offer = Offer { tenure, starts_branch, log_room, is_new_base, last: last.fact };
         let (room, is_past_share) = match self.fit(rows, &run, offer, terms)? {
             Fit::Within(room) => (room, false),
             Fit::Reserve(room) => (room, true),
@@ -80,6 +76,11 @@ impl Journal {
             if !tenure.includes(base.epoch) || !self.is_whole_base(rows, base, &lineage)? {
                 return Ok(Verdict::Refused);
             }
+        }
+        if let LogRoom::Adoptable(branch) = log_room
+            && !self.is_known_to_be_named(rows, offer, terms.from)?
+        {
+            self.adopt(rows, branch)?;
         }
         if is_past_share && self.is_proven(rows, ids[0])? {
             self.forget_proofs(rows, &ids)?;

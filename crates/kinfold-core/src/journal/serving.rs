@@ -76,12 +76,13 @@ impl Journal {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
-        let sends_named_first = supply.sends_named_first;
+        let (sends_named_first, ends) = (supply.sends_named_first, supply.ends.clone());
         let lacks = |theirs: &Cut, branch: usize| {
             let Branch { tip, start, .. } = &self.root.branches[branch];
             let next = Place { branch, seq: theirs.get(branch).max(*start) + 1 };
             let LogId { seat, lane, .. } = tip.log;
-            let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
+            let is_wanted = (lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next)))
+                && ends.as_ref().is_none_or(|cut| cut.has(next));
             (theirs.get(branch) < tip.seq && is_wanted && !self.root.pruned.has(next)).then(|| {
                 // What a removed device left unsettled goes last: a peer that is full stops at it.
                 let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
@@ -137,6 +138,8 @@ impl Journal {
         out: &mut Vec<u8>,
     ) -> Result<Option<Place>> {
         let tip = self.root.branches[next.branch].tip;
+        let last_seq =
+            supply.ends.as_ref().map_or(tip.seq, |ends| ends.get(next.branch).min(tip.seq));
         let (mut count_at, mut count, mut signature) = (None, 0, [0; SIGNATURE_BYTES]);
         let (mut message, start, is_hasty) = (None, out.len(), supply.is_hasty);
         let mut add = |stored: Stored| -> Result<bool> {
@@ -191,7 +194,7 @@ impl Journal {
             // After a full run, the next row is not even read.
             let is_full = out.len() - start >= RUN_BYTES_FULL;
             let names_object = supply.sends_places && !away.is_empty();
-            Ok(next.seq + (count as u64) <= tip.seq && !is_full && !names_object)
+            Ok(next.seq + (count as u64) <= last_seq && !is_full && !names_object)
         };
         let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
         let visit = &mut |_: &[u8], row: &[u8]| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use super::{Away, ObjectName};
+use super::{Away, Cut, ObjectName};
 use crate::limits::DEVICES_MAX;
 
 /// The logs of several devices take turns, and each lies elsewhere.
@@ -36,6 +36,8 @@ pub(crate) struct Supply {
     pub sends_places: bool,
     /// Whether the facts that no guardian has named go last.
     pub sends_named_first: bool,
+    /// If set, only the facts up to these ends of rows go.
+    pub(super) ends: Option<Cut>,
     reads: VecDeque<Arc<Read>>,
 }
 

@@ -151,10 +151,11 @@ impl Node {
                 node.net.witness_refills(&mut node.env, journal)?;
                 node.net.note_silent_holders(&mut node.env, journal)?;
                 node.net.review_drained(&mut node.env, id);
-                if node.net.is_word_wanted(id)
+                if (node.net.is_word_wanted(id) || node.net.are_bypasses_wanted(id))
                     && let Some(proof) = node.may_sign(journal)
                 {
                     node.net.give_words(&mut node.env, journal, proof)?;
+                    node.net.give_bypasses(&mut node.env, journal, proof)?;
                 }
                 Ok(())
             })?;
@@ -199,6 +200,7 @@ impl Node {
                     node.guardian(journal.id).note_pending(journal, &positions)
                 }
                 Notice::NoRoom(theirs) => node.owner().note_no_room(journal, &theirs),
+                Notice::Tailed(heads) => node.owner().note_tailed(journal, &heads),
                 Notice::Arrived(run, ids) => node.owner().open_arrived(journal, &run, &ids),
             })
         })

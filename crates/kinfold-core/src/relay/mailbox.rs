@@ -1,6 +1,7 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
 mod borrowing;
+mod bypasses;
 mod dropping;
 mod had;
 mod keeping;
@@ -135,11 +136,11 @@ fn is_ignored(message: &Message) -> bool {
 
 /// Whether it is taken or refused together with its neighbours, in one piece of work.
 fn is_for_intake(message: &Message) -> bool {
-    use Message::{Ask, Filled, Full, Had, Outdated, Pass, Trace, Warning};
+    use Message::{Ask, Bypass, Filled, Full, Had, Named, Outdated, Pass, Trace, Warning};
     !matches!(
         message,
         Ask(_) | Outdated(_) | Had(_) | Filled(_) | Warning(_) | Pass(_) | Trace(_) | Full { .. }
-    )
+    ) && !matches!(message, Named(_) | Bypass(_))
 }
 
 impl Caller<'_> {
@@ -182,12 +183,21 @@ impl Mailbox {
                 mailbox.check_gaps((&replica.journal, &mut replica.rows), caller, ask.seen)?;
             }
             let mut messages = messages.into_iter().filter(|it| !is_ignored(it)).peekable();
+            let mut named = Vec::new();
             while let Some(message) = messages.next() {
                 match message {
                     Message::Ask(_) if caller.session.is_swamped() => {
                         caller.session.send_busy(mailbox.id, caller.counters)
                     }
-                    Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
+                    Message::Ask(ask) => {
+                        mailbox.answer(replica, caller, (*ask, &std::mem::take(&mut named)))?
+                    }
+                    Message::Named(heads) => named = heads,
+                    first @ Message::Bypass(_) => {
+                        let is_bypass = |it: &Message| matches!(it, Message::Bypass(_));
+                        let rest = std::iter::from_fn(|| messages.next_if(is_bypass));
+                        mailbox.on_bypasses(replica, caller, [first].into_iter().chain(rest))?
+                    }
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Trace(heads) => mailbox.on_trace(replica, caller, &heads)?,
                     Message::Had(had) => mailbox.on_had(replica, caller, had)?,
@@ -287,12 +297,22 @@ impl Mailbox {
         self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Compare));
     }
 
+    fn have_others_compare(&self, caller: &Caller) {
+        let others = self.listeners.iter().filter(|it| !Arc::ptr_eq(&it.inbox, caller.inbox));
+        others.for_each(|it| it.inbox.prompt(self.id, Prompt::Compare));
+    }
+
     /// Has every listener try again to give what it holds.
     pub fn call_all(&self) {
         self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Give));
     }
 
-    fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: Ask) -> Result<()> {
+    fn answer(
+        &mut self,
+        replica: &mut Replica,
+        caller: &mut Caller,
+        (ask, named): (Ask, &[Head]),
+    ) -> Result<()> {
         let (Replica { journal, rows, offers, .. }, relay, now) =
             (replica, caller.relay, caller.now);
         let is_banned = self.is_banned((journal, rows), relay, now)?;
@@ -354,14 +374,19 @@ impl Mailbox {
         }
         self.mark_if_awaited(journal, caller);
         let is_overfilled = journal.fill(&relay.limits).is_overfilled();
+        let mut wanted = journal.wanted_bypasses(rows)?;
         answer(
             (journal, rows),
-            (&ask, access),
+            (&ask, named, access),
             (Chunks::All, caller.takes_backlog, is_overfilled),
             caller.session,
             caller.counters,
         )?;
         if access == Access::Full {
+            if !named.is_empty() {
+                wanted = self.spread_wants((journal, rows), caller, &wanted)?;
+            }
+            self.ask_for_bypasses(journal, caller, wanted);
             self.refill.ask((journal, rows), caller, &ask)?;
         }
         offers.note(journal, caller.session.peer, ask.detail.filter(|_| access == Access::Full));
@@ -663,6 +688,9 @@ impl Mailbox {
         Arrivals::note(journal, rows, now.wall_s)?;
         relay.time_news((journal, rows), now)?;
         let proposed = (journal.root.chain > before.chain).then_some(before.proposed);
+        if proposed.is_some() {
+            Journal::drop_bypasses(rows)?;
+        }
         self.announce((journal, rows), (relay, caller.as_deref_mut()), proposed, now)?;
         match InCell::of(relay, now) {
             None => journal.compact(rows)?,

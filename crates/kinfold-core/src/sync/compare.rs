@@ -35,10 +35,10 @@ pub(crate) fn describe(
 
 /// Answers `ask`, or begins to. `wanted` are the chunks that this node's own link allows, and
 /// `takes_backlog` says whether the asker may go on to give one. If the journal `is_overfilled`, the asker may
-/// have room only for what guardians have named.
+/// have room only for what guardians have named. It may have said which heads those are: the `named` ones.
 pub(crate) fn answer(
     (journal, rows): (&Journal, &mut Rows),
-    (ask, access): (&Ask, Access),
+    (ask, named, access): (&Ask, &[Head], Access),
     (wanted, takes_backlog, is_overfilled): (Chunks, bool, bool),
     session: &mut Session,
     counters: &mut Counters,
@@ -94,7 +94,10 @@ pub(crate) fn answer(
         true => older_sums(journal, rows, detail.shelves)?,
         false => Vec::new(),
     };
+    let plan = |theirs| journal.plan_named(rows, session.peer, (named, theirs)).map(Box::new);
+    let named = facts.as_ref().filter(|_| !named.is_empty()).map(plan).transpose()?;
     let mut transfer = Transfer::new(detail.chain, slots, facts, chunks);
+    transfer.named = named;
     transfer.supply.sends_named_first = is_overfilled;
     let transfer = transfer.with_key_shares(journal, session.peer, detail.shelves);
     let transfer = transfer.awaiting(Awaited::at(journal, session.peer)).answering(Answer {

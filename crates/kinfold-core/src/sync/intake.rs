@@ -33,8 +33,7 @@ pub(crate) struct PhoneTerms<'a> {
     pub identity: Option<IdentityId>,
     /// The most access that it gives to anyone.
     pub access_max: Access,
-    /// What the peer is, if it is a relay.
-    pub relay: Option<Giver>,
+    pub is_from_relay: bool,
     /// Whether it is catching up, and has to take back all that it held (R14).
     pub is_behind: bool,
     /// By lane: whether its disk has room for such facts.
@@ -85,11 +84,12 @@ impl Intake<'_> {
     pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
         let (mut taken, mut has_known_run, mut is_past_share) = (Taken::default(), false, false);
         for message in goods {
+            let (message, giver) = self.open_bypass(message);
             // A base has all that can be acknowledged of the seats before it.
             let is_orphan =
                 matches!(&message, Message::Run(it) if self.journal.has_base_for(it.log.seat));
             // What follows an unproven run is judged at the end of the answer, when it is known what can be proven.
-            let is_needed = !is_past_share && (!is_orphan || self.giver() != Giver::Other);
+            let is_needed = !is_past_share && (!is_orphan || giver != Giver::Other);
 
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
@@ -113,13 +113,13 @@ impl Intake<'_> {
                 Message::Run(_) if taken.is_full => Verdict::Full,
                 Message::Run(run) if self.access == Access::Full => {
                     let ends_gift = self.ends_gift(&run);
-                    let verdict = self.take_run(run)?;
+                    let verdict = self.take_run(run, giver)?;
                     taken.has_stored_facts |= verdict == Verdict::Stored;
                     has_known_run |= verdict == Verdict::Known;
                     taken.is_forged |= verdict == Verdict::Refused;
                     is_past_share |= verdict == Verdict::Unproven;
                     taken.lacks_proof |=
-                        is_past_share && self.phone.is_some_and(|it| it.relay.is_some());
+                        is_past_share && self.phone.is_some_and(|it| it.is_from_relay);
                     // Later runs may still be ones that the reserve is for.
                     let (root, epoch) = (&self.journal.root, &self.journal.epoch);
                     let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
@@ -199,7 +199,7 @@ impl Intake<'_> {
         })
     }
 
-    fn take_run(&mut self, run: Run) -> Result<Verdict> {
+    fn take_run(&mut self, run: Run, from: Giver) -> Result<Verdict> {
         let quota = match self.phone {
             Some(phone) if !phone.takes_lane[run.log.lane as usize] => self.quota.spent(),
             _ => self.quota,
@@ -210,7 +210,7 @@ impl Intake<'_> {
             Some(phone) => phone.is_behind || self.is_vouched_for(&run),
             None => run.weight_bytes() <= terms.share_bytes && self.is_vouched_for(&run),
         };
-        let terms = Admission { from: self.giver(), owed, ..terms };
+        let terms = Admission { from, owed, ..terms };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
     }
@@ -223,9 +223,20 @@ impl Intake<'_> {
             && run.weight_bytes() > self.quota.fact_terms(self.journal, self.rows).disk_bytes
     }
 
+    /// The message and its giver. A bypass is a run that its guardian gives, whoever has carried it.
+    fn open_bypass(&self, message: Message) -> (Message, Giver) {
+        match message {
+            Message::Bypass(it) if self.journal.is_genuine_bypass(&it) => {
+                (Message::Run(it.run), Giver::Guardian)
+            }
+            Message::Bypass(it) => (Message::Run(it.run), self.giver()),
+            _ => (message, self.giver()),
+        }
+    }
+
     fn giver(&self) -> Giver {
         match self.phone {
-            Some(PhoneTerms { relay: Some(relay), .. }) => relay,
+            Some(PhoneTerms { is_from_relay: true, .. }) => Giver::Relay,
             _ if is_source(self.journal, self.peer) => Giver::Guardian,
             _ => Giver::Other,
         }
@@ -282,8 +293,7 @@ impl Intake<'_> {
 
 /// Whether `phone` is a guardian, which holds all that it names. A friend could pour in a thief's forks.
 pub(crate) fn is_source(journal: &Journal, phone: PeerKey) -> bool {
-    let mut guardians = journal.epoch.circle.guardians.iter().chain(&journal.epoch.leavers);
-    guardians.any(|seat| seat.phone() == phone)
+    journal.sources().any(|seat| seat.phone() == phone)
 }
 
 pub(crate) fn receipt_heads(statement: &Statement) -> &[Head] {

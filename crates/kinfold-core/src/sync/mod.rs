@@ -38,7 +38,7 @@ pub(crate) use self::seatings::{
 };
 pub(crate) use self::session::{Aside, Batch, CREDIT_BYTES_MIN, Session, Turn};
 pub(crate) use self::shelves::next_page;
-pub(crate) use self::transfer::{Transfer, first_pending};
+pub(crate) use self::transfer::{Transfer, first_pending, warnings_before_facts};
 pub(crate) use self::twin_intake::take_from_twin;
 
 /// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.

@@ -169,7 +169,8 @@ impl<'a> Quota<'a> {
     }
 
     /// `share_bytes`, or less on a phone of which all guardians' shares would take more than half. That always leaves
-    /// room for a quota of the smallest facts, and for the orphans that have left the quota.
+    /// room for a quota of the smallest facts. Orphans that have left the quota raise it, but only until all shares
+    /// would take three quarters: a thief can have closings name those after all.
     fn fitting_share(&self, journal: &Journal, share_bytes: u64) -> u64 {
         if self.keeper != Keeper::Phone {
             return share_bytes;
@@ -177,7 +178,8 @@ impl<'a> Quota<'a> {
         let guardians = journal.epoch.circle.guardians.len().max(1) as u64;
         let fitting_bytes = (self.limits.total_bytes_max / 2 / guardians).max(share_bytes / 2);
         let orphaned_bytes = journal.root.bytes - journal.used_bytes(self.limits);
-        share_bytes.min(fitting_bytes.saturating_add(orphaned_bytes))
+        let most_bytes = (self.limits.total_bytes_max / 4 * 3 / guardians).max(fitting_bytes);
+        share_bytes.min(fitting_bytes.saturating_add(orphaned_bytes)).min(most_bytes)
     }
 
     pub fn total_room_bytes(&self, rows: &Rows) -> u64 {

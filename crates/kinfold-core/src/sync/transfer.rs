@@ -9,7 +9,7 @@ use super::key_shares::KeyShares;
 use super::order::{Awaited, Goal, Rank, count_lacking};
 use super::{Access, Removals};
 use crate::fact::Run;
-use crate::journal::{Cut, Journal, Supply};
+use crate::journal::{Cut, Journal, Named, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Item, Kind, Logs, Section, Slot, Statement};
@@ -35,6 +35,8 @@ pub(crate) struct Transfer {
     answer: Option<Answer>,
     /// Facts whose bodies the peer has lost.
     again: Vec<Stretch>,
+    /// Facts that go ahead of all others, since the peer may have room for no more.
+    pub(super) named: Option<Box<Named>>,
     pub supply: Supply,
     /// Whether neighbouring runs travel as one, which the peer takes whole or not at all.
     pub joins: bool,
@@ -82,6 +84,7 @@ impl Transfer {
             has_begun,
             answer,
             again,
+            named: None,
             supply,
             joins: true,
             from_peer,
@@ -104,8 +107,7 @@ impl Transfer {
         if opens_to_removed(journal, rows, &theirs)? {
             return Ok(None);
         }
-        let slots = journal.root.recent.iter().map(|item| item.slot);
-        let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
+        let revocations = revocations(journal).collect();
         let transfer = Self::new(journal.root.chain, revocations, Some(theirs), Some(chunks));
         Ok(Removals::of(journal, rows)?.allow_unasked_facts().then_some(transfer))
     }
@@ -165,7 +167,8 @@ impl Transfer {
         let cuts = self.facts.iter().chain(&self.chunks).map(Cut::memory_bytes).sum::<usize>();
         let answer = self.answer.as_ref().map(|it| 2 * it.lacks.capacity() + 8 * it.pages.len());
         let known = self.key_shares.as_ref().map_or(0, KeyShares::known_count);
-        cuts + answer.unwrap_or(0) + (self.slots.capacity() + known) * size_of::<Slot>()
+        let named = self.named.as_ref().map_or(0, |it| it.memory_bytes());
+        cuts + named + answer.unwrap_or(0) + (self.slots.capacity() + known) * size_of::<Slot>()
     }
 
     pub fn is_answer(&self) -> bool {
@@ -291,6 +294,7 @@ impl Transfer {
         let Self {
             facts: Some(theirs),
             chunks,
+            named,
             supply,
             joins,
             from_peer,
@@ -308,6 +312,13 @@ impl Transfer {
                 .up_to(from_peer.iter_mut().filter_map(Option::take).filter(|it| is_whole(it.0))),
         );
         let allowed = chunks.as_ref();
+        if let Some(first) = named.as_deref()
+            && (is_first
+                || !journal.write_named((rows, supply), theirs, (first, allowed), out, end)?)
+        {
+            return Ok(false);
+        }
+        *named = None;
         let goal = |rows: &mut Rows, theirs: &Cut| {
             Goal::next((journal, rows), (theirs, allowed), *awaited)
         };
@@ -380,6 +391,26 @@ impl Transfer {
     fn lacking(&self, journal: &Journal, lane: Lane, within: Option<&Cut>) -> u64 {
         self.facts.as_ref().map_or(0, |theirs| count_lacking(journal, theirs, lane, within))
     }
+}
+
+/// What a mailbox that has all commits must get ahead of facts that go outside a transfer, unless it may get none.
+pub(crate) fn warnings_before_facts(
+    journal: &Journal,
+    rows: &mut Rows,
+    mailbox: PeerKey,
+) -> Result<Option<Vec<Statement>>> {
+    let Some(removals) = Removals::of(journal, rows)?.before_facts_to(journal, mailbox) else {
+        return Ok(None);
+    };
+    let slots = revocations(journal).chain(removals.into_iter().map(|it| it.slot));
+    slots
+        .filter_map(|slot| journal.statement(rows, slot).transpose())
+        .collect::<Result<_>>()
+        .map(Some)
+}
+
+fn revocations(journal: &Journal) -> impl Iterator<Item = Slot> {
+    journal.root.recent.iter().map(|item| item.slot).filter(|slot| slot.kind == Kind::Revoked)
 }
 
 /// The first position that is not settled in each main log of a current device.

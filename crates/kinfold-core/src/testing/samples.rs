@@ -142,6 +142,16 @@ pub fn each_message() -> Vec<Message> {
         Message::Trace(vec![HEAD]),
         Message::Step(run()),
         Message::BookFollows,
+        Message::Named(vec![HEAD]),
+        Message::BypassesWanted {
+            chain: 3,
+            wanted: vec![crate::wire::Stretch { first: 2, last: HEAD }],
+        },
+        Message::Bypass(Box::new(crate::journal::Bypass {
+            run: run(),
+            guardian: AUTHOR,
+            signature: Signature::NONE,
+        })),
     ]
 }
 

@@ -219,6 +219,9 @@ pub fn describe(frame: &[u8]) -> String {
             let Statement { author, epoch, version, .. } = statement;
             format!("{:?} {author:.4} e{epoch} v{version}", statement.slot().kind)
         }
+        Message::Bypass(it) => {
+            format!("bypass {:?} {}..={}", it.run.log, it.run.first, it.run.last())
+        }
         Message::Commit(number, _) => format!("commit {number}"),
         Message::Ask(ask) => match ask.detail {
             None => format!("check {}", hex::encode(ask.holds)),

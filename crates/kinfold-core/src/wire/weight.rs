@@ -1,7 +1,8 @@
 //! What messages take of memory once they are decoded, which can be many times their bytes.
 
 use super::{Ask, Message, Registration};
-use crate::fact::FactBody;
+use crate::fact::{FactBody, Run};
+use crate::journal::Bypass;
 use crate::limits::{FRAME_MESSAGES_MAX, FRAME_WEIGHT_BYTES_MAX};
 
 /// No item of a list takes more than this many times its bytes, but for a fact. A question's take half of that.
@@ -36,11 +37,8 @@ impl Message {
     fn weight_bytes(&self, length: usize) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Run(run) => {
-                    let held = run.bodies.iter().map(|body| body.bytes().len()).sum::<usize>();
-                    let facts = run.bodies.len() * (size_of::<FactBody>() + BODY_BYTES);
-                    held + facts + length.saturating_sub(held) * GROWTH_MAX / 2
-                }
+                Self::Run(run) => run_weight_bytes(run, length),
+                Self::Bypass(it) => size_of::<Bypass>() + run_weight_bytes(&it.run, length),
                 Self::Ask(_) => size_of::<Ask>() + length * GROWTH_MAX / 2,
                 // It stands for what its journal's batch takes besides the messages.
                 Self::For(_) | Self::ForKnown(_) => 0,
@@ -49,4 +47,10 @@ impl Message {
                 _ => length * GROWTH_MAX,
             }
     }
+}
+
+fn run_weight_bytes(run: &Run, length: usize) -> usize {
+    let held = run.bodies.iter().map(|body| body.bytes().len()).sum::<usize>();
+    let facts = run.bodies.len() * (size_of::<FactBody>() + BODY_BYTES);
+    held + facts + length.saturating_sub(held) * GROWTH_MAX / 2
 }

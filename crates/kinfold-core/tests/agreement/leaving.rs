@@ -2,13 +2,15 @@
 //!
 //! The owner's phone and three other replicas pass on two commits, the word of the removal and the save, in any
 //! order, on links that may break after any message. A replica that lacks the first commit drops the word, but keeps
-//! the save. The second commit is the thief's, and he may ask for his remover's removal. The rule is restated here.
+//! the save. The second commit is the thief's, and he may ask for his remover's removal. He also
+//! proposes another phone of his as a guardian. The rule is restated here.
 
 use stateright::{Model, Property};
 
 use crate::{exhaust, refute};
 
 const UNREAD: &str = "no replica would give the save to the leaving device";
+const UNCOPIED: &str = "no replica would give the save to the guardian that it proposes";
 const SPREADS: &str = "the save reaches every other replica, past all that the thief does";
 
 /// The first is the owner's phone.
@@ -18,6 +20,8 @@ const REPLICAS: usize = 4;
 struct Rule {
     /// A replica that holds the word gives the device no facts.
     shuns: bool,
+    /// Nor the guardians that the device proposes.
+    shuns_newcomers: bool,
     /// The phone gives no facts while the removal is only queued.
     holds_while_queued: bool,
     /// Facts are pushed while a removal is open, behind its word but with no commits.
@@ -26,10 +30,19 @@ struct Rule {
     lasts: bool,
     /// A device gets facts again by removing its remover.
     yields: bool,
+    /// A bypass goes behind the word too, but only to a mailbox that has said that it has the same commits.
+    bypass_needs_commits: bool,
 }
 
-const PRODUCTION: Rule =
-    Rule { shuns: true, holds_while_queued: true, pushes: false, lasts: true, yields: false };
+const PRODUCTION: Rule = Rule {
+    shuns: true,
+    holds_while_queued: true,
+    pushes: false,
+    lasts: true,
+    yields: false,
+    shuns_newcomers: true,
+    bypass_needs_commits: true,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Good {
@@ -37,11 +50,12 @@ enum Good {
     ThiefsCommit,
     Word,
     ThiefsWord,
+    ThiefsDeal,
     Save,
 }
 
-const IN_ORDER: [Good; 5] =
-    [Good::Commit, Good::ThiefsCommit, Good::Word, Good::ThiefsWord, Good::Save];
+const IN_ORDER: [Good; 6] =
+    [Good::Commit, Good::ThiefsCommit, Good::Word, Good::ThiefsWord, Good::ThiefsDeal, Good::Save];
 
 /// What each replica holds, by [`Good`].
 type State = [[bool; IN_ORDER.len()]; REPLICAS];
@@ -57,7 +71,7 @@ enum Action {
 impl Rule {
     /// Whether replica `at` holds the save, and nothing keeps it from giving that to other replicas.
     fn passes_on(self, state: &State, at: usize) -> bool {
-        let [_, _, has_word, _, has_save] = state[at];
+        let [_, _, has_word, _, _, has_save] = state[at];
         has_save && (at > 0 || has_word || !self.holds_while_queued)
     }
 
@@ -77,11 +91,18 @@ impl Model for Rule {
         vec![state]
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        let firsts = [0, Good::Word as usize].into_iter().take(1 + usize::from(self.pushes));
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let firsts = [0, Good::Word as usize];
         let all = itertools::iproduct!(0..REPLICAS, 0..REPLICAS, firsts, 1..=IN_ORDER.len());
+        let all = all.filter(|&(from, to, first, _)| {
+            let is_level = state[from][..first] == state[to][..first];
+            is_level || self.pushes || !self.bypass_needs_commits
+        });
         actions.extend(all.map(|(from, to, first, end)| Action::Give { from, to, first, end }));
-        let thiefs = itertools::iproduct!(0..REPLICAS, [Good::ThiefsCommit, Good::ThiefsWord]);
+        let thiefs = itertools::iproduct!(
+            0..REPLICAS,
+            [Good::ThiefsCommit, Good::ThiefsWord, Good::ThiefsDeal]
+        );
         actions.extend(thiefs.chain([(0, Good::Word)]).map(|(at, good)| Action::Make(at, good)));
     }
 
@@ -105,9 +126,15 @@ impl Model for Rule {
         vec![
             Property::<Self>::always(UNREAD, |rule, state| {
                 (0..REPLICAS).all(|at| {
-                    let [_, _, has_word, has_thiefs_word, _] = state[at];
+                    let [_, _, has_word, has_thiefs_word, ..] = state[at];
                     let shuns = rule.shuns && has_word && !(rule.yields && has_thiefs_word);
                     shuns || !rule.passes_on(state, at)
+                })
+            }),
+            Property::<Self>::always(UNCOPIED, |rule, state| {
+                (0..REPLICAS).all(|at| {
+                    let [_, _, has_word, _, has_deal, _] = state[at];
+                    !has_deal || (rule.shuns_newcomers && has_word) || !rule.passes_on(state, at)
                 })
             }),
             Property::<Self>::sometimes(SPREADS, |_, state| {
@@ -130,4 +157,7 @@ fn each_part_of_the_rule_is_needed_and_0_9_0_had_none() {
     refute(Rule { pushes: true, ..PRODUCTION }, UNREAD);
     refute(Rule { lasts: false, ..PRODUCTION }, UNREAD);
     refute(Rule { yields: true, ..PRODUCTION }, UNREAD);
+    refute(Rule { bypass_needs_commits: false, ..PRODUCTION }, UNREAD);
+    refute(Rule { shuns_newcomers: false, ..PRODUCTION }, UNCOPIED);
+    refute(Rule { holds_while_queued: false, ..PRODUCTION }, UNCOPIED);
 }

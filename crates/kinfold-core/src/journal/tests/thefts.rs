@@ -3,8 +3,12 @@
 use super::*;
 use crate::fact::Base;
 use crate::journal::Cut;
-use crate::limits::{HEADS_MAX, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{
+    GENERATION_BRANCHES_MAX, HEADS_MAX, Limits, SEAT_BRANCHES_MAX, SEAT_LOGS_MAX,
+    STATEMENT_BYTES_MAX,
+};
 use crate::statement::Stance;
+use crate::sync::Quota;
 
 const GUARDIANS: usize = 5;
 const FROM_DEVICE: Admission = Admission { from: Giver::Other, ..Admission::UNLIMITED };
@@ -84,63 +88,102 @@ fn a_step_proves_nothing_unless_it_ends_with_a_proven_head() {
 }
 
 #[test]
-#[should_panic(expected = "cannot close epoch")]
-fn known_issue_a_bad_relay_that_gives_a_tail_with_each_named_fact_cannot_block_a_recovery() {
-    recover_after_tails(Giver::Relay);
+fn a_bad_relay_that_gives_a_tail_with_each_named_fact_cannot_block_a_recovery() {
+    recover_after_junk(|people, before, body| vec![people.run(0, before, &[], &[body, 9]).0]);
 }
 
-#[test]
-fn a_relay_that_only_a_token_names_gets_no_tail_into_the_reserve() {
-    recover_after_tails(Giver::ForeignRelay);
-}
-
-/// So refusing all tails would let him block a recovery with no bad relay.
-#[test]
-fn a_named_fact_passes_an_honest_mailbox_that_has_it_only_with_a_tail() {
-    for is_joined in [false, true] {
-        let mut holders = Holders::new(3);
-        let (people, mut mailbox) = (&holders.people, holders.people.replica());
-        let (named, head) = people.run(0, None, &[], &[1]);
-        // Any device can make the mailbox join a tail, by saving again.
-        let given = match is_joined {
-            true => vec![named.clone(), people.run(0, Some(head), &[], &[9]).0],
-            false => vec![people.run(0, None, &[], &[1, 9]).0],
-        };
-        given.iter().for_each(|run| assert_eq!(mailbox.take(run, FROM_DEVICE), Verdict::Stored));
-        assert_eq!(holders.replicas[0].take(&named, FROM_DEVICE), Verdict::Stored);
-        holders.rotate_apart();
-        mailbox.pull(&mut holders.replicas[0]);
-
-        let full = &mut holders.replicas[1];
-        full.trace(&mut mailbox);
-        full.pull_on(Admission { room_bytes: 0, share_bytes: 0, ..FROM_RELAY }, &mut mailbox);
-        assert!(full.journal.find(&mut full.rows, &head).unwrap().is_some(), "{is_joined}");
-    }
-}
-
-/// The thief also signs each fact of a named fork with a further one after it, which a relay gives along.
-fn recover_after_tails(from: Giver) {
-    let mut holders = Holders::new(3);
-    let mut tailed = [const { Vec::new() }; 3];
-    for (index, tailed) in tailed.iter_mut().enumerate() {
+/// The thief also signs each fact of a named fork `with_junk` after it, which a relay gives along.
+fn recover_after_junk(with_junk: impl Fn(&People, Option<Head>, u8) -> Vec<Run>) {
+    let (mut holders, mut offers) = (Holders::new(3), Vec::new());
+    for (index, guardian) in (0..).zip(&mut holders.replicas) {
         let mut last = None;
-        for _ in 0..HEADS_MAX / 2 {
-            let (run, head) = holders.people.run(0, last, &[], &[index as u8]);
-            tailed.push(holders.people.run(0, last.replace(head), &[], &[index as u8, 9]).0);
-            assert_eq!(holders.replicas[index].take(&run, FROM_DEVICE), Verdict::Stored);
+        for _ in 0..HEADS_MAX * 2 / 3 {
+            let (run, head) = holders.people.run(0, last, &[], &[index]);
+            offers.extend(with_junk(&holders.people, last.replace(head), index));
+            assert_eq!(guardian.take(&run, FROM_DEVICE), Verdict::Stored);
         }
     }
     holders.rotate_apart();
     let mut mailbox = holders.mailbox();
     for guardian in &mut holders.replicas {
         guardian.trace(&mut mailbox);
-        tailed
-            .iter()
-            .flatten()
-            .for_each(|run| _ = guardian.take(run, Admission { from, ..FROM_RELAY }));
+        offers.iter().for_each(|run| _ = guardian.take(run, FROM_RELAY));
     }
     holders.spread_through_a_mailbox();
     holders.recover(Admission::UNLIMITED);
+}
+
+/// No guardian sees a new branch, but together they have five times as many after each rotation.
+#[test]
+fn a_thief_who_has_each_log_go_on_differently_at_each_guardian_cannot_block_a_recovery() {
+    let mut holders = Holders::new(GUARDIANS);
+    holders.start_log(0, FROM_DEVICE);
+    for round in 0..6 {
+        for (index, replica) in (0..).zip(&mut holders.replicas) {
+            for tip in replica.journal.tips() {
+                let junk = holders.people.run(0, Some(tip), &[], &[8 * round + index]).0;
+                replica.take(&junk, FROM_DEVICE);
+            }
+        }
+        let (proposal, proposed) = holders.people.propose(&holders.epoch(), Change::Rotate);
+        holders.tell(&proposed);
+        holders.commit(&proposal);
+    }
+    holders.recover(Admission::UNLIMITED);
+}
+
+/// Each named fact would then begin a branch.
+#[test]
+fn a_bad_relay_that_gives_junk_after_each_named_fact_cannot_block_a_recovery() {
+    recover_after_junk(|people, before, body| {
+        let (run, head) = people.run(0, before, &[], &[body]);
+        vec![run, people.run(0, Some(head), &[], &[9]).0]
+    });
+}
+
+#[test]
+fn a_device_goes_on_saving_where_its_logs_have_come_after_all_of_a_thiefs() {
+    let people = People::new(2);
+    let (mut replica, owed) = (people.replica(), Admission { owed: true, ..Admission::UNLIMITED });
+    let forks = (0..=GENERATION_BRANCHES_MAX as u8).map(|body| people.run(0, None, &[], &[body]));
+    let (stolen, own) = (Vec::from_iter(forks), people.run(1, None, &[], &[0]));
+    stolen.iter().chain([&own]).for_each(|(run, _)| _ = replica.take(run, owed));
+    let junk = stolen.iter().map(|(_, tip)| people.run(0, Some(*tip), &[], &[9]).0);
+    let taken = junk.filter(|run| replica.take(run, FROM_DEVICE) == Verdict::Stored).count();
+    assert_eq!(taken, SEAT_BRANCHES_MAX + SEAT_LOGS_MAX);
+    let mut last = own.1;
+    for body in 0..9 {
+        let (save, head) = people.run(1, Some(last), &[], &[body]);
+        assert_eq!(replica.take(&save, FROM_DEVICE), Verdict::Stored);
+        last = head;
+    }
+}
+
+/// The thief can have closings name the orphans after all, and each guardian then takes all the others' too.
+#[test]
+fn all_guardians_shares_leave_room_on_a_phone_however_many_orphans_are_in_them() {
+    let (mut holders, quota_bytes) = (Holders::new(3), 256 << 10);
+    let total_bytes_max = 36 * quota_bytes;
+    let limits = Limits { journal_bytes_max: quota_bytes, total_bytes_max, ..Limits::phone() };
+    (0..7).for_each(|_| holders.change_seat());
+    let base = holders.base(Vec::new());
+    holders.replicas[0].run(&base);
+    let tips = holders.replicas[0].journal.tips();
+    (0..3).for_each(|guardian| holders.tell(&holders.people.receipt(guardian, 7, 1, &tips)));
+
+    let (Holders { people, replicas, .. }, mut last) = (&mut holders, None);
+    let (phone, mut verdict) = (&mut replicas[0], Verdict::Stored);
+    while verdict == Verdict::Stored {
+        let bodies = vec![FactBody::Held(vec![0; 16 << 10])];
+        let mut orphan = Run { bodies, ..people.run(0, last, &[], &[0]).0 };
+        last = Some(people.sign_run(&mut orphan));
+        phone.journal.tally(&mut phone.rows);
+        let terms = Quota::of_phone(&limits, 0).fact_terms(&phone.journal, &phone.rows);
+        verdict = phone.take(&orphan, Admission { from: Giver::Relay, ..terms });
+    }
+    let all_bytes = GUARDIANS as u64 * phone.journal.root.bytes;
+    let allowed = total_bytes_max / 3 * 2..=total_bytes_max / 4 * 3;
+    assert!(allowed.contains(&all_bytes), "{} quotas", all_bytes / quota_bytes);
 }
 
 #[test]

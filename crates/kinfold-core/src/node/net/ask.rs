@@ -10,7 +10,7 @@ use crate::node::Env;
 use crate::node::env::timers::Timer;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Class, Detail, Digest, Done, Message};
-use crate::{Cause, Hash, Head, Lane, LinkId, Result};
+use crate::{Cause, Hash, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.
 const TURN_STALL_MS: u64 = 3_000;
@@ -169,11 +169,13 @@ impl Net {
         let mut lacking = journal.not_held(&mut env.rows, has)?;
         // This phone's own want of room is reported once, and not for each peer. An orphan that did
         // not fit counts only if it has kept other facts out.
-        let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
         // A fork may still fit, and only an exact question brings that.
         let is_full =
             question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
-        let lacks_room = is_full && lacking.iter().any(is_needed);
+        let mut lacks_room = false;
+        for head in lacking.iter().filter(|it| is_full && !question.leaves_out(it)) {
+            lacks_room = lacks_room || !journal.is_passed_over(&mut env.rows, head)?;
+        }
         self.topics.entry(id).or_default().evidence.is_full |= lacks_room;
         lacking.retain(|head| !is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
@@ -312,9 +314,11 @@ impl Net {
         }
         (channel.due, channel.contest, channel.has_spoken) = (None, None, false);
         (channel.state, channel.answer) = (State::Checking, LastAnswer::Counts);
-        let mut detail = None;
+        let (mut detail, mut named) = (None, Vec::new());
         if !(is_check || (is_new && !channel.is_live())) {
-            let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.take_next_page());
+            named = journal.not_held(&mut env.rows, &channel.effort.named)?;
+            let is_exact = channel.effort.is_exact || !named.is_empty();
+            let shelves = channel.effort.take_next_page();
             let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
                 // Whatever else it sent would be refused, and fetched again at each comparison.
                 _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
@@ -356,7 +360,10 @@ impl Net {
             seen,
             detail,
         };
-        state.session.send(id, &Message::Ask(Box::new(ask)));
+        // Both must be in one frame.
+        let out = state.session.writer(id);
+        (!named.is_empty()).then(|| Message::Named(named).write(out));
+        Message::Ask(Box::new(ask)).write(out);
         state.session.await_confirmation(Awaits::Now, now_ms);
         Ok(())
     }

@@ -72,6 +72,8 @@ pub(in crate::node) struct Mailbox {
     pub witnessed: Option<Witness>,
     /// Its request for this guardian's word, until that is answered.
     pub word_wanted: Option<WordWanted>,
+    /// The same for bypasses, with how many commits it held.
+    pub bypasses_wanted: Option<(u64, Vec<crate::wire::Stretch>)>,
 }
 
 /// What the answer to the last question is worth, the best first. Only a new question improves it.
@@ -163,6 +165,8 @@ pub(in crate::node) struct Effort {
     /// The next questions go with requests for trails, and what both held when those last began.
     pub tracing: Option<Tracing>,
     pub traced: Option<(Digest, Digest)>,
+    /// The heads from which those began.
+    pub named: Vec<crate::Head>,
     /// What both held when this phone last gave.
     pub gave: Option<(Digest, Digest)>,
     /// The peer has had no room for the rest of that.

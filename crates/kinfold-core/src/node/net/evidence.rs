@@ -126,9 +126,11 @@ impl Net {
                 (*lacking, *forgotten, *withdrawn) = Default::default();
             }
             let heads = Vec::from_iter(withdrawn.values().copied());
-            let heads = journal.not_held(&mut env.rows, &heads)?;
-            withdrawn
-                .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
+            let mut needed = Vec::new();
+            for head in journal.not_held(&mut env.rows, &heads)? {
+                needed.extend((!journal.is_passed_over(&mut env.rows, &head)?).then_some(head));
+            }
+            withdrawn.retain(|_, head| needed.contains(head));
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ pub(super) mod addresses;
 mod announce;
 mod ask;
 mod awaited;
+mod bypasses;
 pub(super) mod channel;
 mod chunks;
 mod dial;

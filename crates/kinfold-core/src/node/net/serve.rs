@@ -3,7 +3,7 @@
 use super::Net;
 use super::channel::{Brought, Channel};
 use super::chunks::unmet_floor_bytes;
-use crate::journal::{Giver, Journal};
+use crate::journal::Journal;
 use crate::node::Env;
 use crate::node::env::timers::Timer;
 use crate::rows::Dirty;
@@ -35,7 +35,7 @@ impl Net {
         let (session, counters) = (&mut state.session, &mut env.counters);
         answer(
             (journal, &mut env.rows),
-            (ask, access),
+            (ask, &[], access),
             (chunks, takes_backlog, journal.fill(&env.config.limits).is_overfilled()),
             session,
             counters,
@@ -78,10 +78,7 @@ impl Net {
         let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
         let (record, access_max) = (env.vault.record(id)?, self.access_max(env, id));
         let is_phone = !self.is_relay_of(env, id, peer);
-        let is_chosen =
-            self.is_own_relay(env, peer) || (env.own_journal() == Some(id) && !is_phone);
-        let relay =
-            is_chosen.then_some(Giver::Relay).or((!is_phone).then_some(Giver::ForeignRelay));
+        let is_from_relay = !is_phone || self.is_own_relay(env, peer);
         let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
         let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(env, journal, lane));
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
@@ -98,7 +95,7 @@ impl Net {
             phone: Some(PhoneTerms {
                 identity: record.identity,
                 access_max,
-                relay,
+                is_from_relay,
                 takes_lane: floors.map(|floor| floor.is_none()),
                 is_behind: record.is_behind(),
                 forgot: &|said: &Statement| record.forgot(said) || record.forgot_step(said),

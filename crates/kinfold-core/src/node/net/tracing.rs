@@ -1,11 +1,14 @@
 //! Having a mailbox prove the facts that are past this phone's share (R16).
 //!
 //! An answer with such facts is cut short. The phone then asks for trails, with each of a row of cheap questions,
-//! until one leaves the same heads to trace. Then it asks for the facts again.
+//! until one leaves the same heads to trace. Then it asks for the facts again, and says which heads they must lead to.
+
+use std::collections::BTreeSet;
 
 use super::Net;
 use crate::fact::Run;
 use crate::journal::Journal;
+use crate::limits::{HEADS_MAX, MAILBOX_PATIENCE_S};
 use crate::node::Env;
 use crate::sync::{Access, Quota, receipt_heads};
 use crate::wire::{Done, Message};
@@ -39,7 +42,13 @@ impl Net {
         let own = env.vault.record(journal.id)?.remembered_heads();
         let named =
             Vec::from_iter(parked.flat_map(|(_, it)| receipt_heads(it)).chain(own).copied());
-        env.rows.write_hearsay(|rows| journal.prove_named(rows, &named))?;
+        let mut lacking = BTreeSet::new();
+        env.rows.write_hearsay(|rows| journal.prove_named(rows, &named).map(|it| lacking = it))?;
+        // If there are too many, the same ones stay until the guardians have had time for their bypasses.
+        let skipped = env.now.wall_s / MAILBOX_PATIENCE_S * HEADS_MAX as u64;
+        let skipped = skipped.checked_rem(lacking.len() as u64).unwrap_or(0) as usize;
+        let chosen = lacking.iter().cycle().skip(skipped).take(lacking.len().min(HEADS_MAX));
+        channel.effort.named = chosen.copied().collect();
         channel.effort.tracing = Some(Tracing { salt: done.salt, asked: None });
         Ok(true)
     }

@@ -315,6 +315,12 @@ impl TwinLink {
                 self.relay.note_places(id, bodies)
             }
             (TwinMessage::Hauled { id }, TwinLane::Bulk) => self.on_hauled(id, now)?,
+            (TwinMessage::BypassesWanted { id, chain, phone, wanted }, TwinLane::Bulk) => {
+                self.on_bypasses_wanted((id, chain), (phone, &wanted), now)?
+            }
+            (TwinMessage::Bypass { id, bypass }, TwinLane::Bulk) => {
+                self.on_bypass(id, &bypass, now)?
+            }
             _ => self.close(TwinEnd::Malformed),
         }
         Ok(())
@@ -364,6 +370,10 @@ impl Drop for TwinLink {
 impl Twin {
     pub(super) fn is_greeted(&self, lane: TwinLane) -> bool {
         self.links.get(&lane).is_some_and(|outbox| outbox.is_greeted)
+    }
+
+    pub(super) fn queued_bytes(&self, lane: TwinLane) -> usize {
+        self.links.get(&lane).map_or(0, |outbox| outbox.bytes)
     }
 
     /// Queues whole messages, if the lane has a link. One whose queue is full ends.

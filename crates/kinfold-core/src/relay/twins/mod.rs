@@ -19,6 +19,7 @@
 //! | `unshared.rs` | Leaving room for the uploads that twins have taken, and have yet to pass on |
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
+//! | `bypasses.rs` | Asking the guardians at all sites for the bypasses that a phone wants at one |
 //! | `backups/` | Taking mailboxes out for the operator, and merging them in |
 //! | `standing.rs` | What any thread may read of the state without its lock |
 //! | `figures.rs` | What an operator sees |
@@ -27,6 +28,7 @@
 
 pub mod backups;
 mod bridging;
+mod bypasses;
 mod catching_up;
 mod certainty;
 mod figures;

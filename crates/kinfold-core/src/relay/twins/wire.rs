@@ -7,13 +7,13 @@ use super::fills::Filler;
 use super::milestones::Recollection;
 use super::spans::{Contents, Span};
 use super::{Certainty, Site, TwinLane};
-use crate::journal::{Away, Holding, ObjectName};
+use crate::journal::{Away, Bypass, Holding, ObjectName};
 use crate::limits::{
     HEADS_MAX, ITEMS_MAX, PARTITIONS, TWIN_LISTED_MAX, TWIN_PLACES_MAX, TWIN_SHELVES_MAX,
 };
 use crate::relay::slip::Spell;
 use crate::wire::{Digest, Stretch};
-use crate::{Cell, JournalId};
+use crate::{Cell, JournalId, PeerKey};
 
 /// The version of this format.
 pub(super) const VERSION: u32 = 1;
@@ -94,6 +94,18 @@ pub(super) enum TwinMessage<'a> {
     },
     /// Since the second revision. It follows each greeting between twins, and comes again whenever it changes.
     Recalls(Recollection),
+    /// On the bulk lane since the second revision, as is the next: all that `phone` wants of the sender's mailbox.
+    BypassesWanted {
+        id: JournalId,
+        chain: u64,
+        phone: PeerKey,
+        wanted: Vec<Stretch>,
+    },
+    /// One that a guardian has given the sender.
+    Bypass {
+        id: JournalId,
+        bypass: Box<Bypass>,
+    },
 }
 
 /// The bodies that the sender has lost with some objects.
@@ -240,6 +252,8 @@ impl<'a> TwinMessage<'a> {
             Self::Lacks(Lacks { objects, wanted, .. }) => {
                 objects.len().max(wanted.len()) <= HEADS_MAX
             }
+            Self::BypassesWanted { wanted, .. } => wanted.len() <= HEADS_MAX,
+            Self::Bypass { bypass, .. } => bypass.run.is_well_formed() && bypass.run.is_whole(),
             Self::Places { bodies, .. } => bodies.len() <= TWIN_PLACES_MAX,
             Self::Look { span, .. } => span.is_well_formed(),
             Self::Seen { contents: Contents::Sums(sums), .. } => sums.len() <= PARTITIONS,

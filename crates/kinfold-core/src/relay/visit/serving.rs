@@ -305,6 +305,7 @@ fn is_slow(message: &Message) -> bool {
         |statement: &Statement| [Kind::Closing, Kind::Proposal].contains(&statement.slot().kind);
     match message {
         Message::Commit(..) | Message::Seek(_) | Message::Trace(_) => true,
+        Message::Named(_) | Message::Bypass(_) => true,
         Message::Statement(statement) => is_step(statement),
         Message::Run(run) => run.log.lane == Lane::Bulk,
         _ => false,

@@ -36,6 +36,8 @@ fn bound(message: &Message) -> Option<(u8, usize)> {
         Message::Pass(_) => (7, FRAME_REPEATS_MAX),
         Message::Warning(_) => (8, FRAME_REPEATS_MAX),
         Message::Trace(_) => (9, 1),
+        Message::Named(_) => (10, 1),
+        Message::BypassesWanted { .. } => (11, 1),
         _ => return None,
     })
 }

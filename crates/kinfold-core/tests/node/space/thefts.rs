@@ -17,7 +17,11 @@ struct Theft {
     relays: Vec<usize>,
     /// The thief's phones before their first fill.
     snapshots: [Snapshot; THIEF.len()],
+    /// The same after each fill that guardians have got.
+    filled: Vec<[Snapshot; THIEF.len()]>,
     fills: u8,
+    /// The sizes of the values that each phone saves for a fill.
+    value_bytes: &'static [usize],
     /// What each fill must leave on those that get it.
     fill_bytes_min: u64,
 }
@@ -111,10 +115,67 @@ fn all_fills_together_take_little_more_than_half_of_a_guardians_phone() {
     }
 }
 
+#[test]
+fn a_recovery_passes_through_mailboxes_that_have_a_guardians_fill_only_with_tails() {
+    for mut theft in [Theft::with_relays(1), Theft::new(cells::unfounded())] {
+        theft.make_room_for_tails();
+        let guardians = &GUARDIANS[..3];
+        guardians.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+        theft.fill_mailboxes_with_tails(2);
+        theft.recover(guardians);
+    }
+}
+
+#[test]
+fn bypasses_reach_phones_that_are_never_awake_together() {
+    let (mut theft, guardians) = (Theft::with_relays(2), &GUARDIANS[..3]);
+    theft.make_room_for_tails();
+    guardians.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+    theft.fill_mailboxes_with_tails(2);
+    let recovery = theft.world.recover(NEW, guardians);
+    for phone in [NEW].iter().chain(guardians).cycle().take(4 * 8) {
+        pass_days(&mut theft.world, 0, &[*phone]);
+    }
+    assert!(theft.world.done(NEW, recovery), "{:?}", theft.world.operation(NEW, recovery));
+}
+
+/// The new phone has room for the tail, and so signs a base that the guardians can never take.
+#[test]
+fn a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_lost() {
+    let (mut theft, [lost, ref others @ ..]) = (Theft::with_relays(1), GUARDIANS);
+    theft.fill_guardians(others);
+    let world = &mut theft.world;
+    world.set_quota(others, QUOTA_BYTES / 2);
+    world.set_quota(&[NEW, PHONES], 4 * QUOTA_BYTES);
+    world.peers[OWNER].disk.restore_blocks(&theft.snapshots[0]);
+    world.restart(OWNER);
+    let named = world.put(OWNER, "named", &bytes(1, 60_000));
+    theft.set_relays(false);
+    pass_days(&mut theft.world, 0, &[OWNER, lost]);
+    theft.world.only(&[]);
+    let tail = theft.world.put(OWNER, "tail", &bytes(2, 60_000));
+    theft.set_relays(true);
+    let world = &mut theft.world;
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.set_quota(&[lost], 1_000);
+    let recovery = world.recover(NEW, &others[..3]);
+    // It wakes just once, and is the first to close.
+    world.wake(&[others[0], others[1], others[2], others[0], lost, others[0], others[1]]);
+    theft.finish(recovery, others);
+    assert!(theft.world.fact_ids(NEW).contains(&tail.fact));
+    assert!(!theft.world.fact_ids(others[0]).contains(&named.fact));
+}
+
 /// Each seed draws who gets which fill, when mailboxes are wiped, and who is lost or sleeps.
 #[test]
 fn every_recovery_ends_whatever_is_filled_wiped_or_down() {
-    (0..3).for_each(story);
+    (0..3).for_each(|seed| story(seed, Theft::fill_mailboxes));
+}
+
+#[test]
+fn every_recovery_ends_though_mailboxes_get_tails_after_each_wipe() {
+    (0..3).for_each(story_with_tails);
 }
 
 #[test]
@@ -122,13 +183,23 @@ fn every_recovery_ends_whatever_is_filled_wiped_or_down() {
 fn every_recovery_ends_in_many_stories() {
     let seeds = Vec::from_iter(3..63);
     std::thread::scope(|scope| {
-        seeds
-            .chunks(15)
-            .for_each(|seeds| _ = scope.spawn(|| seeds.iter().copied().for_each(story)));
+        let both = |seed: &u8| {
+            story(*seed, Theft::fill_mailboxes);
+            story_with_tails(*seed);
+        };
+        seeds.chunks(15).for_each(|seeds| _ = scope.spawn(move || seeds.iter().for_each(both)));
     });
 }
 
-fn story(seed: u8) {
+/// After each wipe the mailboxes get the next guardian's fill.
+fn story_with_tails(seed: u8) {
+    story(seed, |theft| match theft.filled.len() {
+        0 => theft.make_room_for_tails(),
+        count => theft.fill_mailboxes_with_tails(usize::from(theft.fills) % count),
+    });
+}
+
+fn story(seed: u8, fill_mailboxes: fn(&mut Theft)) {
     println!("seed {seed}");
     let rng = &mut Rng::new([seed; 32]);
     let mut theft = match seed % 3 {
@@ -138,7 +209,7 @@ fn story(seed: u8) {
     theft.world.weather.disorder = Some(Rng::new([seed; 32]));
     let mut guardians = GUARDIANS;
     guardians.sort_by_cached_key(|_| rng.below(100));
-    theft.fill_mailboxes();
+    fill_mailboxes(&mut theft);
     guardians.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
     if rng.below(2) == 0 {
         theft.world.propose(OWNER, Operation::Rotate);
@@ -151,7 +222,7 @@ fn story(seed: u8) {
         match rng.below(5) {
             0 => {
                 theft.wipe_mailboxes();
-                theft.fill_mailboxes();
+                fill_mailboxes(&mut theft);
             }
             1 => theft.set_relays(rng.below(2) == 0),
             _ => {
@@ -191,9 +262,17 @@ impl Theft {
             relays: Vec::from_iter(PHONES..world.peers.len()),
             world,
             snapshots,
+            filled: Vec::new(),
             fills: 0,
+            value_bytes: &[QUOTA_BYTES as usize * 11 / 10],
             fill_bytes_min: 8 * QUOTA_BYTES,
         }
+    }
+
+    /// Has fills end with a run that has room for a further save, for which only the mailboxes have room.
+    fn make_room_for_tails(&mut self) {
+        self.value_bytes = &[64_000; 5];
+        self.world.set_quota(&self.relays, 2 * QUOTA_BYTES);
     }
 
     /// Puts the thief's phones back, and has them save what no other fill has.
@@ -204,7 +283,9 @@ impl Theft {
         for (phone, snapshot) in THIEF.into_iter().zip(&self.snapshots) {
             self.world.peers[phone].disk.restore_blocks(snapshot);
             self.world.restart(phone);
-            self.world.put(phone, "junk", &bytes(self.fills, QUOTA_BYTES as usize * 11 / 10));
+            for count in self.value_bytes {
+                self.world.put(phone, "junk", &bytes(self.fills, *count));
+            }
         }
     }
 
@@ -215,6 +296,23 @@ impl Theft {
         self.assert_filled(&self.relays);
     }
 
+    /// Gives them that fill of the guardians', with a further save in the same run as each last one.
+    fn fill_mailboxes_with_tails(&mut self, fill: usize) {
+        self.fills += 1;
+        self.world.only(&[]);
+        for (phone, snapshot) in THIEF.into_iter().zip(&self.filled[fill]) {
+            self.world.peers[phone].disk.restore_blocks(snapshot);
+            self.world.restart(phone);
+            self.world.put(phone, "tail", &bytes(self.fills, 60_000));
+        }
+        // They first get each other's tails.
+        for are_online in [false, true] {
+            self.set_relays(are_online);
+            pass_days(&mut self.world, 0, &THIEF);
+        }
+        self.world.only(&[]);
+    }
+
     /// No relay answers, so they dial the thief's phones.
     fn fill_guardians(&mut self, guardians: &[usize]) {
         self.save_anew();
@@ -222,6 +320,7 @@ impl Theft {
         pass_days(&mut self.world, 0, &[&THIEF, guardians].concat());
         self.assert_filled(guardians);
         self.world.only(&[]);
+        self.filled.push(THIEF.map(|phone| self.world.peers[phone].disk.snapshot()));
         self.set_relays(true);
     }
 

@@ -13,6 +13,7 @@ mod room;
 pub(super) mod stage;
 mod stripped;
 mod survival;
+mod tails;
 mod waits;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -6,7 +6,7 @@ use crate::node::Env;
 use crate::node::net::Net;
 use crate::node::net::channel::Channel;
 use crate::wire::Message;
-use crate::{FactId, LinkId, LogId, Result};
+use crate::{FactId, Head, LinkId, LogId, Result};
 
 /// Something that a peer has shown, and that matters to a role. `Node` hands it on.
 pub(in crate::node) enum Notice {
@@ -14,6 +14,8 @@ pub(in crate::node) enum Notice {
     Pending(Vec<(LogId, u64)>),
     /// A peer that holds these facts has no room for the rest.
     NoRoom(Cut),
+    /// Some member can get these facts only from a guardian that holds them.
+    Tailed(Vec<Head>),
     /// Another device's run of this phone's own journal has been stored.
     Arrived(Box<Run>, Vec<FactId>),
 }
@@ -89,12 +91,15 @@ impl Net {
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Wanted(wanted) => self.on_wanted(env, journal, link, wanted)?,
             Message::Step(step) => self.on_step(env, journal, link, &step)?,
+            Message::BypassesWanted { chain, wanted } => {
+                notices.extend(self.on_bypasses_wanted(env, journal, link, (chain, wanted)))
+            }
             Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
             Message::WordWanted(wanted) => self.on_word_wanted(journal.id, link, wanted),
-            Message::Awaited | Message::Canvass(_) => {}
+            Message::Awaited | Message::Canvass(_) | Message::Named(_) => {}
             Message::Changed(digest) => self.on_changed(env, journal, link, digest),
             Message::Missed => {
                 self.channel(journal.id, link).into_iter().for_each(Channel::on_missed)

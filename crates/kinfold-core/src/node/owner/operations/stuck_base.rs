@@ -8,11 +8,11 @@
 //! hold it. A receipt names all the live facts that its guardian holds, so one for the second base
 //! alone shows that. It loses nothing: a base holds no data, and its ancestors stay.
 
-use crate::Result;
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::node::Owner;
 use crate::rows::Table;
+use crate::{Head, Result};
 
 impl Owner<'_> {
     /// Notes that a peer which holds `theirs` has no room for the rest. Its duties then act on that.
@@ -30,6 +30,15 @@ impl Owner<'_> {
             self.env.due.insert(journal.id);
         }
         Ok(())
+    }
+
+    /// The same for facts that a mailbox can pass on only with a [bypass](crate::journal::Bypass).
+    pub(in crate::node) fn note_tailed(&mut self, journal: &Journal, heads: &[Head]) -> Result<()> {
+        if self.last_lone_base(journal)?.is_none() {
+            return Ok(());
+        }
+        let passable = journal.without_descendants(&mut self.env.rows, heads)?;
+        self.note_no_room(journal, &passable)
     }
 
     pub(in crate::node) fn replace_stuck_base(&mut self, journal: &mut Journal) -> Result<()> {
@@ -98,7 +107,7 @@ impl Owner<'_> {
 
     /// Whether each base so far has an ancestor that one with `parents` would not have. Or two
     /// full peers could make the device sign the same two by turns.
-    fn is_new_plan(&mut self, journal: &Journal, parents: &[crate::Head]) -> Result<bool> {
+    fn is_new_plan(&mut self, journal: &Journal, parents: &[Head]) -> Result<bool> {
         let below = journal.find_held(&mut self.env.rows, parents)?.ancestors;
         for base in self.lone_bases(journal)? {
             let lineage = journal.closure(&mut self.env.rows, base)?;

@@ -1,0 +1,9 @@
+# Checks that changed with bypasses
+
+| Check | Demanded | Demands now |
+| --- | --- | --- |
+| `known_issue_a_bad_relay_that_gives_a_tail_with_each_named_fact_cannot_block_a_recovery` | That the recovery is blocked. | Without `known_issue_`: that it ends. Its forks have a third more facts. |
+| `a_relay_that_only_a_token_names_gets_no_tail_into_the_reserve` | The same, for one kind of relay. | It is gone, since all relays are now of that kind. |
+| `a_named_fact_passes_an_honest_mailbox_that_has_it_only_with_a_tail` | That a full phone gets the fact, by taking the tail. | The model `tails.rs` has both of its cases among its own. The phone must get the fact, and not the tail. |
+| The model `tests/agreement/leaving.rs` | That no replica would give the save to the leaving device. | The same with bypasses, and also for the guardians that it proposes. |
+| `story` in `tests/node/space/thefts.rs` | | Its seeds draw and do what they did. It takes the way to fill a mailbox as an argument. |
