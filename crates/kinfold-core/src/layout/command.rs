@@ -380,7 +380,13 @@ fn next_stage(
 ) -> Result<Option<Stage>, Step> {
     let is_sure =
         |post: &&Post| figures(replies, post).is_some_and(|it| it.certainty == Certainty::Sure);
-    let both = layout.relays_of(moving.from).chain(layout.relays_of(moving.to));
+    // One without room may never catch up. It must still sync each layout, but two sure twins have all.
+    let is_spared = |post: &&Post| {
+        figures(replies, post).is_some_and(|it| it.is_short && it.certainty == Certainty::Unsure)
+            && layout.twins_of(post).all(|twin| is_sure(&twin))
+    };
+    let former = layout.relays_of(moving.from).filter(|it| !is_spared(it));
+    let both = former.chain(layout.relays_of(moving.to));
     let unsure = Vec::from_iter(both.filter(|it| !is_sure(it)).map(|it| it.name.as_str()));
     let goal = if moving.stage == Stage::HandedOver { Arrival::Arrived } else { Arrival::Copied };
     let has_word = |post: &Post| replies.get(&post.key)?.has_word;

@@ -37,6 +37,12 @@ impl Service {
         self.world.command(Some(Goal::Move([partition].into(), cell)));
     }
 
+    fn restart_on_a_full_disk(&mut self, site: usize) {
+        let relay = self.relay(self.from, site);
+        self.world.peers[relay].is_nearly_full.store(true, std::sync::atomic::Ordering::SeqCst);
+        self.world.restart(relay);
+    }
+
     fn stage_on(&self, relay: usize) -> Option<Stage> {
         Some(self.world.peers[relay].post.as_ref()?.0.moving()?.stage)
     }
@@ -172,6 +178,28 @@ fn with_a_site_lost_amid_a_move_only_the_command_waits() {
             it.finish();
         });
     }
+}
+
+#[test]
+fn partitions_leave_a_cell_of_which_one_relay_has_restarted_on_a_full_disk() {
+    let mut it = Service::new();
+    it.restart_on_a_full_disk(0);
+    it.passes_on(b"one", |it| {
+        it.move_to(it.to);
+        it.finish();
+    });
+    assert_eq!(it.mailboxes(it.to), [1; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the move waits")]
+fn known_issue_partitions_leave_a_cell_of_which_two_relays_have_restarted_on_full_disks() {
+    let mut it = Service::new();
+    it.world.only(&[]);
+    (0..2).for_each(|site| it.restart_on_a_full_disk(site));
+    it.move_to(it.to);
+    it.world.run_for(60_000);
+    assert_eq!(it.world.command_outcome(), Some(&Ok(())), "the move waits");
 }
 
 #[test]

@@ -67,7 +67,7 @@ struct Coming {
     site: Site,
     /// The former relays that have greeted it, and so have synced this layout.
     met: BTreeSet<Site>,
-    /// The tours that have brought all that a sure relay had, and those that have not since.
+    /// The tours that have brought all that their source had, and those that have not since.
     good_tours: u32,
     failed_tours: u32,
     /// When the last tour began, and when it took this layout.
@@ -272,7 +272,9 @@ impl TwinLink {
         let Moves { coming, others, arrived, .. } = &mut state.moves;
         let (coming, it) = (coming.as_mut()?, &mut others.get_mut(&self.site)?.catching_up);
         it.is_done = source == Certainty::Sure;
-        let pause_ms = if it.is_done {
+        // Nothing rests on a copy before the handover, and its one source may have no room to become sure.
+        let is_copied = source == Certainty::Unsure && coming.moving.stage != Stage::HandedOver;
+        let pause_ms = if it.is_done || is_copied {
             let is_quick = now.monotonic_ms <= coming.began_ms + QUICK_MS;
             coming.good_tours =
                 if is_quick { TOURS_MAX } else { coming.good_tours.saturating_add(1) };
