@@ -7,6 +7,7 @@
 **Cause.** The stop made both sound twins late too, and [a share](../who-serves.md) takes 32 s to grow back. A phone that was in neither share stayed with the relay that it had dialled, which refused each question after 2 s.
 
 **Fix.** A relay whose sync has outlasted that wait is stuck. It tells fronts what an unsure relay does, so any sure twin comes before it, and it sheds to any such twin. Three that are stuck keep their phones.
+The sync must also outlast three of its quicker twin's rounds, since one commit may take several syncs where [all three disks are slow](../a-slow-cell.md).
 
 **Test.** `a_relay_whose_syncs_outlast_a_phones_wait_makes_way_even_for_twins_that_were_late`. With such stops the case failed in two runs of four before the fix, and in none of three after it.
 

@@ -70,7 +70,7 @@ pub use pass::Pass;
 pub use relay::with_new_goods;
 pub use relay::{
     Arrival, BanNumber, BanOrder, Berth, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell,
-    CellCounts, CellFigures, Certainty, Courier, Delivery, Depot, Dialler, ForwardCounts,
+    CellCounts, CellFigures, Certainty, Courier, Delivery, Depot, Dialler, DiskWait, ForwardCounts,
     Forwarder, Front, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss, ObjectName,
     PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget, PushFate, PushReason,
     PushWays, Quarantine, Reader, RelayNode, Remains, Revision, Search, Stint, StoreDepot, TEND_MS,

@@ -104,6 +104,7 @@ impl Mailboxes {
     /// The phones for which it takes new legs before a twin does. Its syncs count too, since they go on without phones.
     pub(super) fn share(&self, now: Time) -> Share {
         self.note_long_sync(now);
+        self.note_long_disk_work(now);
         lock(&self.lateness.0).share(now.monotonic_ms)
     }
 
@@ -122,11 +123,13 @@ impl Mailboxes {
         }
     }
 
-    /// Whether its syncs take longer than phones wait. A twin that is merely late then serves them better.
+    /// Whether its syncs take longer than phones wait, and than three of a twin's rounds. A twin that is merely late then serves them better.
     pub(super) fn is_stuck(&self, now: Time) -> bool {
         let sync_ms = self.sync_ms(now);
+        // One commit may take several syncs, also where all three disks are alike.
+        let is_stuck = sync_ms >= CELL_WAIT_MS && sync_ms > 3 * self.quickest_twin_ms();
         let mut record = lock(&self.lateness.0);
-        if sync_ms >= CELL_WAIT_MS {
+        if is_stuck {
             record.stuck_until_ms = now.monotonic_ms + STUCK_MS;
         }
         now.monotonic_ms < record.stuck_until_ms

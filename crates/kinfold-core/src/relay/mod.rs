@@ -12,6 +12,7 @@ mod cache;
 mod commits;
 mod copies;
 mod depot;
+mod disk_waits;
 mod forgetting;
 mod forwarding;
 mod held;
@@ -52,6 +53,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use self::alone::Alone;
 pub use self::bans::{BanNumber, BanOrder, TakenOrder};
 pub use self::depot::{Bin, Depot, Indexed, Losses, Remains, Stint, StoreDepot};
+pub use self::disk_waits::DiskWait;
 pub use self::forwarding::{
     Berth, Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
     TrunkOutput,
@@ -124,6 +126,7 @@ pub struct Mailboxes {
     timekeeper: OnceLock<quorum_waits::Timekeeper>,
     is_leaving: AtomicBool,
     lateness: lateness::Lateness,
+    disk_work: disk_waits::DiskWork,
     /// It hears how the twins are doing, and tells them of this relay.
     forwarder: OnceLock<Weak<Forwarder>>,
     /// With the journals that were in it when these mailboxes were opened, and until when.
@@ -202,6 +205,7 @@ impl Mailboxes {
             timekeeper: OnceLock::new(),
             is_leaving: false.into(),
             lateness: Default::default(),
+            disk_work: Default::default(),
             forwarder: OnceLock::new(),
             quarantine: OnceLock::new(),
         }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
 use super::cache::Shared;
+use super::disk_waits::{DiskWait, Working};
 use super::held::Held;
 use super::lateness::{LASTING_MS, LONG_MS};
 use super::line::Ticket;
@@ -196,6 +197,8 @@ impl Visit {
     /// Handles what has arrived, and sends what may leave. Returns false if it has to be called
     /// again with more leave to block. The link has its place until its frames are taken.
     pub fn work(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
+        let is_timed = blocking == Blocking::Allowed && !self.relay.is_alone();
+        let _working = is_timed.then(|| Working::begin(&self.relay, now));
         self.ticket.begin_work();
         self.settle(now);
         if blocking == Blocking::Lengthy && !self.may_work_at_length(now) {
@@ -210,6 +213,15 @@ impl Visit {
         match blocking {
             Blocking::Allowed | Blocking::Lengthy => self.relay.shrink(now).map(|()| is_done),
             Blocking::Avoided => Ok(is_done && !self.relay.cache.is_over()),
+        }
+    }
+
+    /// Take it before the visit goes to a thread that may wait.
+    pub fn disk_wait(&self) -> DiskWait {
+        DiskWait {
+            relay: self.relay.clone(),
+            phone: self.session.peer,
+            journals: self.channels.len(),
         }
     }
 

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Berth, Blocking, CELL_WAIT_MS, Dialler, Pipe, Visit};
+use kinfold_core::{Berth, Blocking, CELL_WAIT_MS, Dialler, DiskWait, Pipe, Visit};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::front;
 use super::supervisor::{Opening, Service, Stop};
@@ -21,6 +21,8 @@ use crate::net::{Connection, Reader, Received};
 
 /// How long the chunks of a fast upload wait for more.
 const GATHER: Duration = Duration::from_millis(40);
+/// How often a guest that the disk keeps waiting looks for a twin.
+const REVIEW: Duration = Duration::from_millis(250);
 
 struct Guest {
     watched: Watched,
@@ -214,12 +216,16 @@ impl Guest {
             is_done = self.report(|visit| visit.work(service.clock.now(), Blocking::Lengthy))?;
         }
         if !is_done {
-            let is_hurried = self.visit.is_hurried();
+            let (is_hurried, wait) = (self.visit.is_hurried(), self.visit.disk_wait());
             let work = move || {
                 let now = self.service.clock.now();
                 self.report(|visit| visit.work(now, Blocking::Allowed)).map(|_| self)
             };
-            self = service.waits.on_disk_thread(is_hurried, work).await??;
+            self = tokio::select! {
+                biased;
+                worked = service.waits.on_disk_thread(is_hurried, work) => worked??,
+                () = until_shed(wait, &service) => return Err(io::ErrorKind::TimedOut.into()),
+            };
         }
         if let Some(came) = came {
             service.waits.note_frame(is_hurried, came.elapsed());
@@ -250,6 +256,14 @@ impl Guest {
         let frames = self.visit.take_frames(self.service.clock.now());
         commit_if_due(&self.service, &self.opening);
         frames
+    }
+}
+
+/// Returns once the phone is better off with a twin. Its front says so when the leg ends.
+async fn until_shed(wait: DiskWait, service: &Service) {
+    sleep(Duration::from_millis(CELL_WAIT_MS)).await;
+    while !wait.is_shed(service.clock.now()) {
+        sleep(REVIEW).await;
     }
 }
 

@@ -13,8 +13,8 @@ pub(super) struct Pace {
     /// That round, and when it is late.
     timed: Option<(u64, u64)>,
     slow_until_ms: u64,
-    /// Whether the last round that was timed took long.
-    was_long: bool,
+    /// How long the last round that was timed took, at least.
+    last_ms: u64,
 }
 
 impl Pace {
@@ -44,7 +44,7 @@ impl Pace {
 
     fn stop_timing(&mut self, now_ms: u64) {
         let Some((_, late_ms)) = self.timed.take() else { return };
-        self.was_long = late_ms - CELL_WAIT_MS + LONG_MS <= now_ms;
+        self.last_ms = now_ms.saturating_sub(late_ms - CELL_WAIT_MS);
         if late_ms <= now_ms {
             self.slow_until_ms = now_ms + SLOW_MS;
         }
@@ -52,9 +52,19 @@ impl Pace {
 }
 
 impl Mailboxes {
+    /// The less of the times that its twins took over the last rounds that were timed.
+    pub(in crate::relay) fn quickest_twin_ms(&self) -> u64 {
+        let twins = self.twins.as_ref();
+        twins
+            .and_then(|it| it.state().twins.values().map(|twin| twin.pace.last_ms).min())
+            .unwrap_or(0)
+    }
+
     /// Whether the twin in `site` took long over the last round that was timed.
     pub(in crate::relay) fn is_twin_late(&self, site: Site) -> bool {
         let twins = self.twins.as_ref();
-        twins.is_some_and(|it| it.state().twins.get(&site).is_some_and(|twin| twin.pace.was_long))
+        twins.is_some_and(|it| {
+            it.state().twins.get(&site).is_some_and(|twin| twin.pace.last_ms >= LONG_MS)
+        })
     }
 }

@@ -82,6 +82,15 @@ fn a_relay_whose_syncs_are_only_just_long_is_late_though_nobody_looks_meanwhile(
 }
 
 #[test]
+#[should_panic(expected = "it must begin again")]
+fn known_issue_a_question_waits_for_its_answer_though_all_three_disks_have_only_just_become_slow() {
+    let mut writers = Writers::new(2_500);
+    let phone = writers.ask();
+    writers.run(2);
+    assert!(!writers.trio.has_heard(phone, is_busy), "it must begin again");
+}
+
+#[test]
 fn once_the_disks_are_quick_again_a_phone_waits_no_longer_than_before() {
     let mut writers = Writers::new(700);
     writers.run(6);

@@ -216,6 +216,38 @@ fn a_relay_whose_syncs_outlast_a_phones_wait_makes_way_even_for_twins_that_were_
 }
 
 #[test]
+fn a_relay_whose_read_hangs_makes_way_for_as_long_as_that_lasts() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    let (relay, now) = (cell.0.relay(A).mailboxes().clone(), cell.0.now());
+    let wait = crate::Visit::new(&relay, (guardian(&people, 0), crate::DialRank(0)), None, now)
+        .disk_wait();
+    let working = crate::relay::disk_waits::Working::begin(&relay, now);
+    for (pause_ms, is_shed) in [(CELL_WAIT_MS - 1, false), (1, true), (5 * CELL_WAIT_MS, true)] {
+        cell.run(pause_ms);
+        assert_eq!(wait.is_shed(cell.0.now()), is_shed);
+    }
+    assert_eq!(cell.own_legs_of_64(), 0);
+    drop(working);
+    cell.run(16 * CELL_WAIT_MS);
+    assert_eq!(cell.own_legs_of_64(), 64);
+}
+
+#[test]
+fn one_commit_of_two_syncs_does_not_make_a_relay_stuck_beside_twins_that_are_as_slow() {
+    let people = People::new(1);
+    let mut cell = Fronted::with(&people);
+    Site::ALL.into_iter().for_each(|site| cell.0.relay(site).sync_delay_ms = 1_200);
+    cell.0.give(A, &people, [save(&people, 0, None, 1).0]);
+    cell.run(2 * CELL_WAIT_MS);
+    cell.0.relay(A).sync_delay_ms = 2_300;
+    cell.0.give(A, &people, [save(&people, 1, None, 2).0]);
+    cell.run(2_250);
+    let (relay, now) = (cell.0.relay(A).mailboxes().clone(), cell.0.now());
+    assert!(relay.sync_ms(now) >= CELL_WAIT_MS && !relay.is_stuck(now));
+}
+
+#[test]
 fn while_all_three_are_slow_nobody_moves() {
     let people = People::new(1);
     let mut cell = Fronted::with(&people);
