@@ -56,7 +56,8 @@ class HotChecks:
         return ended - (spared - w.shown)
 
     def is_large(self, fact: str) -> bool:
-        return (self.record.facts[fact].size or 0) > LARGE_BYTES
+        value = self.record.facts.get(fact)
+        return bool(value and (value.size or 0) > LARGE_BYTES)
 
     def hidden(self, look: Look, key: str, writes: list[Write]) -> None:
         """A value goes only through a write of that view. So a renamed one stays until its new name has come."""
@@ -67,7 +68,7 @@ class HotChecks:
             }
             held = {v[0] for v in look.versions("history", key) if v[2] in states}
             for fact in held - set(look.facts(scope, key)) - ended:
-                text = f"the {scope} view of {where(look.call)} hides {self.record.facts[fact]}"
+                text = f"the {scope} view of {where(look.call)} hides {self.record.facts.get(fact)}"
                 self.record.bad(
                     "under neither name" if fact in moved else "value hidden", text, fact
                 )
@@ -87,7 +88,7 @@ class HotChecks:
             self.record.bad("order of the history", text, (look.call["I"], key))
         for w in (w for w in writes if w.fact in earlier):
             for fact in w.shown & set(earlier[: earlier.index(w.fact)]):
-                text = f"{where(look.call)} has {self.record.facts[fact]} before {w}, which replaced it"
+                text = f"{where(look.call)} has {self.record.facts.get(fact)} before {w}, which replaced it"
                 self.record.bad("order of the history", text, fact)
 
     def pending(self, look: Look, key: str, writes: list[Write]) -> None:
