@@ -49,3 +49,11 @@ Most of those bugs need an acknowledged large value, a pending rename, and a not
 
 **Left out.** The scenes remove no device, replace no key, compact nothing and kill no phone, since a look is then no longer exact. The storms do all that, with looser rules.
 The command line has no `watch`, no pages of the history and no state of a plain delete, so those are not judged. Nor are a successor's surplus orphans, or what it shows before all have joined.
+
+## In CI
+
+The stage `record` had no phones that listen. It now has them, and `hot_keys`. One rule of that profile measures speed: a calm's wake must end within 8 s. `--with untimed` leaves it to the suite.
+A wake that never ends still fails the stage, since no calm is over until every phone's wake has succeeded.
+The scene has draws of its own, so a seed plays the same steps however slow the machine is.
+
+On development builds, with a load of 76 to 224 on 32 cores, the stage passed 13 times in a row, in 75 to 116 s. On 1f96463d it fails with "under neither name".
