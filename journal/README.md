@@ -33,6 +33,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [An export syncs once for a batch](export-in-batches.md)
 - [A write ends a fixed set of writes](one-rule-for-values.md)
 - [A sleeper sees one state, or is told that it does not](a-sleepers-view.md)
+- [Suspicions about values, and what came of each](leads-on-values.md)
 - [One set of ties carries writes over](carrying-writes-over.md)
 
 ## Agreement, seats and keys

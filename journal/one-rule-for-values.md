@@ -77,7 +77,7 @@ The second has no cure. An honest tablet's edit of a film, and a thief's write t
 If the laptop's edit ended the film in the first history, a thief could hide any value with it in the second. The model's `RepeatsPendingLists` shows that.
 Counting the list once its seat has a later acknowledged save fails too: the thief's seat gets saves acknowledged until its removal.
 
-So a put gives a **hint**: it spares such a value for the pending write. That ends nothing new, but a value comes after each write that spares it.
+So a put gives a **hint**, which later puts repeat: it spares such a value for the pending write. That ends nothing new, but a value comes after each write that spares it.
 The order can still be wrong if the put already has eight spares, or its list is full.
 
 ## Cost

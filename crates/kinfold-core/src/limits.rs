@@ -81,6 +81,8 @@ pub(crate) const LISTING_SITTINGS_MAX: usize = 64;
 pub(crate) const SPARED_FEW: usize = 8;
 /// The most values that a write spares for pending batches. One that needs more goes behind its device's own, or is refused.
 pub(crate) const SPARED_MAX: usize = 64;
+/// A note ends so many settled large values by riders, which take about 1 MiB. It descends from any earlier ones.
+pub(crate) const SETTLED_RIDERS_MAX: usize = 4096;
 /// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined. Each takes about 18 bytes,
 /// which a delete must have room for.
 pub(crate) const SITTINGS_MAX: usize = 32;

@@ -9,7 +9,7 @@ use super::{BackupKey, BackupSummary};
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode};
 use crate::limits::{BACKUP_PAGE_BYTES_MAX, CHUNK_BYTES};
-use crate::{Error, Hash, Head, Key, Result};
+use crate::{Error, FactId, Hash, Head, Key, Result};
 
 /// How every backup begins.
 pub const BACKUP_MAGIC: &[u8] = b"kinfold values\n";
@@ -23,7 +23,7 @@ pub const BACKUP_START_BYTES: usize = HEADER_BYTES + LENGTH_BYTES + BACKUP_PAGE_
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Source {
     pub salt: [u8; 16],
-    /// The last fact of each branch.
+    /// The last fact of each branch, and then [two heads](Self::add_parked) for each log with parked facts.
     pub tips: Vec<Head>,
 }
 
@@ -78,6 +78,24 @@ impl BackupKey {
 }
 
 impl Source {
+    /// Notes the `tip` of a log whose parked values the backup has, and how many facts before it were `missing`. That
+    /// number is the position of a head without a hash, so an earlier release reads the file and never replaces it.
+    pub fn add_parked(&mut self, tip: Head, missing: u64) {
+        self.tips.extend([tip, Head { seq: missing, fact: FactId::default(), ..tip }]);
+    }
+
+    /// The tips of the branches, and then those pairs.
+    pub fn split(mut self) -> (Vec<Head>, Vec<(Head, u64)>) {
+        let mut parked = Vec::new();
+        while let [.., tip, count] = self.tips[..]
+            && count.fact == FactId::default()
+        {
+            parked.push((tip, count.seq));
+            self.tips.truncate(self.tips.len() - 2);
+        }
+        (self.tips, parked)
+    }
+
     /// That of the backup under `key` which begins with `start`, whatever has become of its later pages.
     pub fn read(key: &BackupKey, start: &[u8]) -> Option<Self> {
         let mut found = None;

@@ -50,7 +50,11 @@ impl Node {
                 node.check_may_replace(journal, Source::read(key, replaced))?;
             }
             let (mut writer, tips) = (Writer::new(key), tips_of(journal));
-            let source = Source { salt: node.env.rng.bytes(), tips: tips.clone() };
+            let mut source = Source { salt: node.env.rng.bytes(), tips: tips.clone() };
+            for tip in node.owner().parked_tips(journal)? {
+                source
+                    .add_parked(tip, node.owner().count_lacked_up_to(journal, vec![tip])?.missing);
+            }
             writer.add(&Page::First { source, made_s: node.env.now.wall_s })?;
             let (after, listed, chunks, failed, may_be_outdated) = Default::default();
             Ok(Backup {
@@ -95,8 +99,12 @@ impl Node {
         let old =
             old.ok_or_else(|| refused("is no readable backup under this key: name another"))?;
         let copy = self.env.rows.get::<Source>(&journal.key(Table::RestoredFrom))?;
-        let tips = copy.filter(|it| it.salt == old.salt).unwrap_or(old).tips;
-        match journal.not_held(&mut self.env.rows, &tips)?.is_empty() {
+        let (held, parked) = copy.filter(|it| it.salt == old.salt).unwrap_or(old).split();
+        let mut has_all = journal.not_held(&mut self.env.rows, &held)?.is_empty();
+        for (tip, missing) in parked {
+            has_all &= self.owner().count_lacked_up_to(journal, vec![tip])?.missing <= missing;
+        }
+        match has_all {
             true => Ok(()),
             false => Err(refused("has saves that this phone lacks: restore it, or name another")),
         }

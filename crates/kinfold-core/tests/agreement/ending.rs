@@ -128,6 +128,14 @@ fn each_part_of_the_rule_is_needed() {
 }
 
 #[test]
+fn a_rename_must_spare_the_earlier_versions_of_its_value_and_no_others() {
+    let scope = Scope { spares_few: 0, ..PLAIN };
+    assert_sound(&some_histories(scope, 40_000));
+    let finds = some_histories(Scope { rule: Rule::MovesAsItPuts, ..scope }, 40_000);
+    assert!(finds.faults.contains_key(&Fault::LosesItsName));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn wide_five_saves_and_all_kinds() {
     for life in [Life::Apart, Life::Fork, Life::Damaged] {

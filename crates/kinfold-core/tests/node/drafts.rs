@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kinfold_core::crypto::Rng;
 use kinfold_core::*;
 
+use crate::upkeep::rot_a_run;
 use crate::world::*;
 
 const NEW: usize = SPARE[0];
@@ -125,16 +126,44 @@ fn a_backup_grows_only_with_the_values_so_it_has_no_room_for_a_key() {
     assert_eq!(file.len(), empty + head.len());
 }
 
+fn may_replace(world: &mut World, phone: usize, file: &[u8]) -> bool {
+    let start = &file[..file.len().min(BACKUP_START_BYTES)];
+    match world.call(phone, |node| node.begin_backup(&key(1), start)) {
+        Err(Error::Refused(_)) => false,
+        begun => begun.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_backup_never_replaces_the_only_copy_of_an_orphan() {
+    for is_lost in [false, true] {
+        let mut world = draft();
+        let damage = |world: &mut World, from_end| {
+            rot_a_run(world, OWNER, from_end);
+            world.restart(OWNER);
+            world.scrub(OWNER);
+            world.run_for(60_000);
+        };
+        world.put(OWNER, "film", &bytes(1, 600_000));
+        world.put(OWNER, "photo", &bytes(2, 600_000));
+        damage(&mut world, 7);
+        let orphans = world.call(OWNER, |node| node.orphans(None, 9)).unwrap();
+        assert!(matches!(&orphans[..], [only] if only.key.name == "photo"));
+        let first = back_up(&mut world);
+        assert!(may_replace(&mut world, OWNER, &first));
+        match is_lost {
+            true => damage(&mut world, 2),
+            false => drop(world.call(OWNER, |node| node.keep_orphan(&orphans[0])).unwrap()),
+        }
+        world.run_for(60_000);
+        assert_eq!(values(&mut world, OWNER).contains_key(&"photo".into()), !is_lost);
+        assert_eq!(may_replace(&mut world, OWNER, &first), !is_lost);
+    }
+}
+
 #[test]
 fn a_backup_replaces_only_one_whose_saves_the_phone_holds() {
     let mut world = draft();
-    let may_replace = |world: &mut World, phone, file: &[u8]| {
-        let start = &file[..file.len().min(BACKUP_START_BYTES)];
-        match world.call(phone, |node| node.begin_backup(&key(1), start)) {
-            Err(Error::Refused(_)) => false,
-            begun => begun.map(|_| true).unwrap(),
-        }
-    };
     let first = back_up(&mut world);
     world.put(OWNER, "later", b"only in the second");
     let second = back_up(&mut world);

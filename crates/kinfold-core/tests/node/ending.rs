@@ -136,6 +136,34 @@ fn a_save_that_cannot_spare_all_renamed_values_goes_behind_its_own_batches_or_is
 }
 
 #[test]
+fn a_rename_needs_no_spares_for_values_that_only_another_device_has_moved() {
+    for has_draft in [false, true] {
+        let mut world = family();
+        rotate(&mut world, 70, |it| it.into()).unwrap();
+        has_draft.then(|| world.put(TABLET, "old", b"draft"));
+        meet(&mut world, &[TABLET, OWNER]);
+        (!has_draft).then(|| world.put(OWNER, "old", b"draft"));
+        rename(&mut world, OWNER, ("new", b"draft"), false);
+        with_guardians(&mut world, &[TABLET, OWNER]);
+        assert_eq!(settled(&mut world, OWNER), NONE);
+        assert_eq!(["new", "69"].map(|it| world.settled(OWNER, it).len()), [1, 1]);
+    }
+}
+
+#[test]
+fn a_batch_moves_a_large_value_only_if_it_saves_the_same_contents() {
+    for (cover, expected) in [("other", &NONE[..]), ("first", &["first"])] {
+        let mut world = with_a_shared(&large("first"));
+        let pages = [("old", "again"), ("cover", cover)];
+        let batch = pages.map(|(key, it)| KeyEdit::Put(key.into(), large(it)));
+        world.call(OWNER, |node| node.apply(&batch, &[])).unwrap();
+        world.call(OWNER, |node| node.delete(&"old".into())).unwrap();
+        with_guardians(&mut world, &[OWNER]);
+        assert_eq!(recovered(&mut world), expected);
+    }
+}
+
+#[test]
 fn a_note_brings_no_settled_renames_over_a_metered_link() {
     let mut world = family();
     rotate(&mut world, 12, |it| it.into()).unwrap();
@@ -242,6 +270,25 @@ fn with_riders(value: &[u8]) -> World {
     with_guardians(&mut world, &[SECOND]);
     set_guardians_metered(&mut world, false);
     world
+}
+
+#[test]
+fn a_delete_of_many_settled_versions_ends_them_all_and_brings_no_film_over_a_metered_link() {
+    let mut world = with_a_shared(&large("first"));
+    set_guardians_metered(&mut world, false);
+    world.put(OWNER, "film", &large("film"));
+    (0..45).for_each(|_| _ = world.put(OWNER, "old", &large("later")));
+    with_guardians(&mut world, &[OWNER]);
+    world.call(OWNER, |node| node.delete(&"old".into())).unwrap();
+    set_metered(&mut world, TABLET, true);
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    assert_eq!(settled(&mut world, TABLET), NONE);
+    assert!(world.settled(TABLET, "film").is_empty());
+    world.put(TABLET, "old", b"note");
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    compact_alone(&mut world, OWNER);
+    assert_eq!(world.call(OWNER, Node::space).unwrap().reclaimable_bytes, 0);
+    assert_eq!(recovered(&mut world), ["note"]);
 }
 
 #[test]
@@ -683,4 +730,22 @@ fn a_removed_devices_batch_settles_whole_if_an_earlier_release_has_edited_a_part
         assert_eq!(counts, [is_edited.into(), is_edited.into(), 0]);
         assert_eq!(world.settled(OWNER, key), [b"edit"]);
     }
+}
+
+#[test]
+fn a_note_that_ends_lost_saves_can_be_dropped_once_another_device_has_replaced_it() {
+    let mut world = family();
+    world.put(OWNER, "old", b"lost");
+    meet(&mut world, &[OWNER, LAPTOP]);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    with_guardians(&mut world, &[OWNER]);
+    world.put(OWNER, "old", b"note");
+    meet(&mut world, &[OWNER, TABLET]);
+    world.put(TABLET, "old", b"edit");
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    assert_eq!(world.call(TABLET, Node::space).unwrap().reclaimable_bytes, 4);
+    compact_alone(&mut world, TABLET);
+    with_guardians(&mut world, &[LAPTOP]);
+    assert_eq!(recovered(&mut world), ["edit"]);
 }

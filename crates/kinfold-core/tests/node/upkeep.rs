@@ -13,7 +13,7 @@ const DAY_S: u64 = 24 * 3600;
 const RUNS: u8 = 12;
 
 /// Damages the last run but `from_end` of the phone's first journal.
-fn rot_a_run(world: &World, phone: usize, from_end: usize) {
+pub fn rot_a_run(world: &World, phone: usize, from_end: usize) {
     let (disk, rows) = (&world.peers[phone].disk, world.peers[phone].disk.snapshot());
     let runs = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == RUNS && key[4] == 1);
     let indexes = Vec::from_iter(runs.map(|(index, _)| index as u64));

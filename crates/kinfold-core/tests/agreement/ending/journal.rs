@@ -46,6 +46,8 @@ pub enum Rule {
     SparesWhatIsEnded,
     /// It says nothing of the values that only another device's pending write has listed.
     GivesNoHint,
+    /// A batch's delete has only the spares that a put needs.
+    MovesAsItPuts,
     /// A compaction keeps a write only for its hashes, and takes any hash of a current write for an end.
     CompactsByHashes,
     /// A compaction takes a spare whose batch is settled for an end, though the next write need not repeat it.
@@ -68,7 +70,7 @@ pub struct Scope {
     pub saves: usize,
     /// How many of the [`KINDS`] are tried.
     pub kinds: usize,
-    /// How many pending writes a list names, and how many spares it has that are not needed.
+    /// How many writes a list names, and how many spares it has that are not needed.
     pub hashes_max: u32,
     pub spares_few: u32,
     pub life: Life,
@@ -308,35 +310,40 @@ impl Journal {
             | union(save.held & self.riders, |it| list_of(it).rides);
         let needed = left
             & (self.found(key, below) | self.found(key, save.settled) | write.places & nameable);
+        let is_move = KINDS[save.kind].0[key] == Some(false) && rule != Rule::MovesAsItPuts;
+        let moved = if is_move { held & self.puts[key] & !left & !below } else { 0 };
         for value in each(needed).chain(each(left & (held | repeated(|it| it.hashes)) & !below)) {
-            if has(needed, value)
-                || (KINDS[save.kind].0[key] == Some(false) && has(held, value))
+            let ending = each(batches).find(|it| has(self.ends(*it, key, below), value));
+            let sparing = each(batches).find(|it| has(list_of(*it).spared, value));
+            let batch = ending.or(sparing.map(|it| list_of(it).batches[value].into()));
+            let batch = batch.expect("a batch");
+            let apart = those(moved, |it| !has(self.runs[it].below, batch));
+            if has(needed | held & self.ended_by(apart, key, below), value)
                 || write.spared.count_ones() < spares_few
             {
-                let ending = each(batches).find(|it| has(self.ends(*it, key, below), value));
-                let sparing = each(batches).find(|it| has(list_of(*it).spared, value));
-                write.spare(
-                    value,
-                    ending
-                        .or(sparing.map(|it| list_of(it).batches[value].into()))
-                        .expect("a batch"),
-                );
+                write.spare(value, batch);
             }
         }
         let mut rides = 0;
-        while (write.hashes & !save.settled).count_ones() > hashes_max {
-            rides |= bit((write.hashes & !save.settled).trailing_zeros() as usize);
+        while write.hashes.count_ones() > hashes_max {
+            rides |= bit(write.hashes.trailing_zeros() as usize);
             write.hashes &= !rides;
         }
         let ridden = union(below & self.riders & self.made_by(save.device), |it| list_of(it).rides);
         let gives_hints = rule != Rule::GivesNoHint && KINDS[save.kind].0[key] == Some(true);
-        for by in each(write.hashes & held & !trusted).filter(|_| gives_hints) {
-            for value in
-                each(list_of(by).hashes & !(held | write.hashes | write.places | rides | ridden))
+        let mut hints = Vec::new();
+        for by in each(write.hashes & held & !trusted) {
+            hints.extend(each(list_of(by).hashes).map(|value| (value, by)));
+        }
+        for by in each(trusted).map(list_of) {
+            let all = each(by.spared).map(|value| (value, by.batches[value].into()));
+            hints.extend(all.filter(|(_, batch)| has(by.hashes & !save.settled, *batch)));
+        }
+        for (value, by) in hints.into_iter().filter(|_| gives_hints) {
+            if !has(held | write.hashes | write.places | write.spared | rides | ridden, value)
+                && write.spared.count_ones() < spares_few
             {
-                if write.spared.count_ones() < spares_few {
-                    write.spare(value, by);
-                }
+                write.spare(value, by);
             }
         }
         (write, rides & !ridden)

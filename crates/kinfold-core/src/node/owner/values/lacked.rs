@@ -22,6 +22,16 @@ impl Owner<'_> {
         self.count_lacked_up_to(journal, tips)
     }
 
+    /// The tips of this phone's logs that it does not hold, and in which some facts are parked.
+    pub(in crate::node) fn parked_tips(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let tips = Vec::from_iter(self.env.vault.record(journal.id)?.device.saves().copied());
+        let mut parked = Vec::new();
+        for tip in journal.not_held(&mut self.env.rows, &tips)? {
+            parked.extend(self.parked_facts(journal, tip.log)?.0.iter().next().map(|_| tip));
+        }
+        Ok(parked)
+    }
+
     /// Those in the logs that end at `tips`.
     pub(in crate::node) fn count_lacked_up_to(
         &mut self,

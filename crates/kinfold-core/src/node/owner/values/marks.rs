@@ -26,7 +26,7 @@ impl Owner<'_> {
         journal: &Journal,
         save: &Head,
     ) -> Result<Option<Head>> {
-        let Some(place) = journal.find(&mut self.env.rows, save)? else {
+        let Some(place) = self.find_save(journal, save)? else {
             return Ok(self.parked_batch(journal, *save)?.last().map(|it| it.0));
         };
         let last = self.last_of_batch(journal, place)?;
@@ -75,8 +75,9 @@ impl Owner<'_> {
         journal: &Journal,
         place: Place,
     ) -> Result<Option<Place>> {
-        let run = journal.segment_index(&mut self.env.rows, place)?;
-        let end = run.first + run.ids.len() as u64;
+        let run = self.take_run_at(journal, place)?;
+        let end = run.first.seq + run.bodies.len() as u64;
+        self.reader(journal).keep(run);
         let last =
             last_of_batch(place.seq, end, |seq| self.write_at(journal, Place { seq, ..place }))?;
         Ok(last.map(|seq| Place { seq, ..place }))

@@ -17,7 +17,7 @@ use crate::{Head, Key, Lane, LogId, Result};
 
 pub(in crate::node::owner) const CONTEXT: &str = "kinfold:riders";
 /// More than a rider costs against the quota.
-const RIDER_BYTES_MAX: usize = 256;
+pub(super) const RIDER_BYTES_MAX: usize = 256;
 
 impl Owner<'_> {
     /// Whether `cut` has a rider for the write `head`, in either lane of the stream of `log`.

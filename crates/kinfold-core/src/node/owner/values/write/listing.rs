@@ -9,11 +9,14 @@ use std::collections::BTreeSet;
 use super::sparing::{Beside, room_for_spares};
 use super::{Writing, is_safe};
 use crate::ids::encode;
-use crate::journal::{Cut, Journal};
-use crate::limits::{DELETE_BYTES_MAX, DISMISSED_STRETCHES_MAX, LISTED_HASHES_MIN, SPARED_FEW};
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::{
+    DELETE_BYTES_MAX, DISMISSED_STRETCHES_MAX, LISTED_HASHES_MIN, SETTLED_RIDERS_MAX, SPARED_FEW,
+};
 use crate::node::Owner;
 use crate::node::env::stretches::{Spare, Stretch};
 use crate::node::owner::values::body::Dismissed;
+use crate::node::owner::values::riders::RIDER_BYTES_MAX;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::{Head, Key, LogId, Result};
 
@@ -34,7 +37,7 @@ struct Listing {
     few: usize,
     /// Settled facts, from which it must descend after all.
     parents: Vec<Head>,
-    /// Pending writes, which need a rider.
+    /// The writes that need a rider.
     unlisted: BTreeSet<Head>,
 }
 
@@ -95,28 +98,33 @@ impl Owner<'_> {
         let depth = if beside.has_batches() { usize::MAX } else { room_for_hashes(key, list, 0) };
         let (mut held, mut left) = (Vec::new(), Vec::new());
         for write in self.with_earlier(journal, key, apart, below, depth)? {
-            let spare = self.write_left_to(journal, beside, &write)?;
-            left.extend(spare.map(|it| it.value));
-            match spare {
-                // Whoever has seen only this batch must leave the value too.
-                Some(spare) if writing == Writing::Move => listing.add_spare(spare, usize::MAX),
-                // Such an entry is not needed, but it puts the value behind this write.
-                Some(spare) => listing.add_spare(spare, few),
+            match self.write_left_to(journal, beside, &write)? {
+                Some(spare) => left.push((write.target(journal), spare)),
                 None => held.push(write),
             }
+        }
+        let mut moved = Vec::new();
+        for write in held.iter().filter(|it| it.bytes.is_some()) {
+            if writing == Writing::Move && !left.is_empty() {
+                moved.push((write, journal.closure(&mut self.env.rows, write.place)?.ancestors));
+            }
+        }
+        for (value, spare) in &left {
+            // Whoever has seen only this batch must leave an earlier version of what it moves. Any other entry is not
+            // needed, but puts the value behind this write.
+            let is_needed = self.is_earlier_version(journal, beside, (value, spare), &moved)?;
+            listing.add_spare(*spare, if is_needed { usize::MAX } else { few });
         }
         self.fit_spares(journal, beside, &mut listing.spares, list)?;
         // The first release with batches puts a spared value last only if it is listed too. It reads only a few.
         let read = listing.spares.iter().take(SPARED_FEW).map(|it| it.value);
-        listing.ordered.extend(read.filter(|it| writing == Writing::Put && left.contains(it)));
+        let is_left = |value: &Head| left.iter().any(|it| it.1.value == *value);
+        listing.ordered.extend(read.filter(|it| writing == Writing::Put && is_left(it)));
         listing.ordered.truncate(room_for_hashes(key, list, 2 * listing.spares.len()));
         let entries = 2 * listing.spares.len() + listing.ordered.len();
         listing.room = room_for_hashes(key, list, entries);
         for write in held.split_off(listing.room.min(held.len())) {
-            match journal.root.settled.has(write.place) {
-                true => listing.parents.push(self.end_of_batch(journal, write.place)?),
-                false => self.add_without_rider(journal, log, beside, write, &mut listing)?,
-            }
+            self.add_without_rider(journal, log, beside, write, &mut listing)?;
         }
         listing.hashes = Vec::from_iter(held.iter().map(|it| it.head(journal)));
         let (firm, pending): (Vec<_>, Vec<_>) =
@@ -179,16 +187,14 @@ impl Owner<'_> {
             }
             if listing.hashes.len() < listing.room {
                 listing.hashes.push(head);
-            } else if let Some(place) = place.filter(|it| journal.root.settled.has(*it)) {
-                listing.parents.push(self.end_of_batch(journal, place)?);
             } else if !self.has_rider(journal, &head, log, below)? {
-                listing.unlisted.insert(head);
+                self.add_unlisted(journal, (head, place), listing)?;
             }
         }
         Ok(())
     }
 
-    /// Asks for a rider for each pending write from `last` back that the next one in `log` does not end yet.
+    /// Asks for a rider for each write from `last` back that the next one in `log` does not end yet.
     fn add_without_rider(
         &mut self,
         journal: &Journal,
@@ -200,14 +206,34 @@ impl Owner<'_> {
         let mut next = Some(last);
         // Beside a batch, each write is looked at by itself.
         while let Some(write) = next.take()
-            && !(beside.below.has(write.place) || journal.root.settled.has(write.place))
+            && !beside.below.has(write.place)
             && !self.has_rider(journal, &write.head(journal), log, beside.below)?
-            && listing.unlisted.insert(write.head(journal))
+            && self.add_unlisted(journal, (write.head(journal), Some(write.place)), listing)?
             && !beside.has_batches()
         {
             next = self.write_before(journal, beside.key, write.place)?;
         }
         Ok(())
+    }
+
+    /// Asks for a rider for the write `head`, and says whether that is new. Where riders would take too much room, a
+    /// settled one becomes a parent instead. A metered device must then fetch its whole lane.
+    fn add_unlisted(
+        &mut self,
+        journal: &Journal,
+        (head, place): (Head, Option<Place>),
+        listing: &mut Listing,
+    ) -> Result<bool> {
+        if let Some(place) = place.filter(|it| journal.root.settled.has(*it))
+            && !listing.unlisted.contains(&head)
+            && let count = listing.unlisted.len()
+            && (count >= SETTLED_RIDERS_MAX
+                || self.fill(journal).with((count * RIDER_BYTES_MAX) as u64).is_low())
+        {
+            listing.parents.push(self.end_of_batch(journal, place)?);
+            return Ok(false);
+        }
+        Ok(listing.unlisted.insert(head))
     }
 
     /// Each of `last`, and up to `count` earlier writes of `key` in its branch, that are not `below`. A replica

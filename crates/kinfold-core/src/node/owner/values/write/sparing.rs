@@ -4,6 +4,8 @@
 //! that the batch has deleted, a renamed photo would then have neither name. So it need not name such a value. If it
 //! descends from it or lists it, it **spares** it: an entry in its list says that the value ends only with that batch.
 
+use std::collections::BTreeSet;
+
 use crate::journal::{Cut, Journal};
 use crate::limits::{DISMISSED_STRETCHES_MAX, SPARED_FEW, SPARED_MAX};
 use crate::node::Owner;
@@ -111,6 +113,32 @@ impl Owner<'_> {
             true => self.left_to(journal, beside, &write.target(journal)),
             false => Ok(None),
         }
+    }
+
+    /// Whether one of the `moved` puts ends `value` without following the batch of its `spare`. Each has its ancestors,
+    /// and the latest of each branch is first.
+    pub(super) fn is_earlier_version(
+        &mut self,
+        journal: &Journal,
+        beside: &Beside,
+        (value, spare): (&Target, &Spare),
+        moved: &[(&Write, Cut)],
+    ) -> Result<bool> {
+        if moved.is_empty() {
+            return Ok(false);
+        }
+        let (batch, mut branches) =
+            (journal.find(&mut self.env.rows, &spare.batch)?, BTreeSet::new());
+        for (put, ancestors) in moved {
+            if batch.is_none_or(|it| !ancestors.has(it))
+                && branches.insert(put.place.branch)
+                && (value.original.is_some()
+                    || self.ender(journal, beside.key, put, (value, beside.below))?.is_some())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The spares without which that write would end a value that it leaves: by descent, or by a stretch of its
