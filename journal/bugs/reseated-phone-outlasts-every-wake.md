@@ -7,6 +7,7 @@
 **Cause.** All repeats of a log were one commit.
 
 **Fix.** A flush repeats 4,096 facts or 4 MiB, and a row says how far it has come. That row is committed with the repeats, and a repair drops it.
+Steps alone brought only 4,096 saves in a wake of 1 s, on a debug build and a busy machine. Most of that went into decoding the same run's hashes and the same commit for each save, so both are now kept.
 
 **Test.** `a_new_seat_repeats_its_saves_in_steps_that_outlast_a_kill`.
 

@@ -24,4 +24,6 @@ def rot(home, piece):
 
 
 def value(home, key):
-    return subprocess.run([K, "--home", f"{D}/{home}", "get", key], capture_output=True, check=False)
+    return subprocess.run(
+        [K, "--home", f"{D}/{home}", "get", key], capture_output=True, check=False
+    )

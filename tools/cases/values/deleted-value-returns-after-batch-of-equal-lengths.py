@@ -12,7 +12,10 @@ k("ann", "delete", "page1"), put("ann", "page2", "short"), put("ann", "later", "
 for _ in range(2):
     metered("ann"), metered(*G)
 metered("ann")
-need(values("ann", "later", states=True) == [("x", "acknowledged")], "the small saves are acknowledged")
+need(
+    values("ann", "later", states=True) == [("x", "acknowledged")],
+    "the small saves are acknowledged",
+)
 print("settled on ann:", values("ann", "page1", "--settled"), values("ann", "page2", "--settled"))
 recover("new", "ann", G[:3])
 found = values("new", "page1"), values("new", "page2")

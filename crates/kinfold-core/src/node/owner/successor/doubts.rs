@@ -442,7 +442,7 @@ impl Owner<'_> {
         journal: &Journal,
         save: &Head,
     ) -> Result<Option<String>> {
-        let Some(place) = journal.find(&mut self.env.rows, save)? else { return Ok(None) };
+        let Some(place) = self.find_save(journal, save)? else { return Ok(None) };
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
         Ok(key.filter(is_aside).map(|it| it.name))

@@ -12,7 +12,7 @@ use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::AUTHORS_MAX;
 use crate::node::Owner;
 use crate::rows::missing;
-use crate::{FactId, Hash, Head, PeerKey, Result};
+use crate::{FactId, Hash, Head, PeerKey, Result, SeatKey};
 
 /// All of it can be found again in the store.
 #[derive(Default)]
@@ -52,6 +52,8 @@ pub(in crate::node) struct Reader {
     pub(in crate::node::owner) better_base: Option<(Base, Vec<Head>)>,
     /// The unsettled writes that vacate a busy key, by its last write in their branch.
     pub(in crate::node::owner) vacating: BTreeMap<FactId, Arc<[Write]>>,
+    /// By this phone's seat and the number of one that has left: whether it has replaced that itself. Each write asks.
+    pub(in crate::node::owner) given_up: BTreeMap<(SeatKey, u32), bool>,
     authors: Vec<(u32, (PeerKey, String))>,
 }
 
