@@ -108,7 +108,8 @@ impl Mailboxes {
             }
         }
         ids.extend(damaged());
-        ids.retain(|id| (first..=up_to).contains(id));
+        // Other cells may hold a placard's partitions after a restore, whose new generation covers its gaps.
+        ids.retain(|id| (first..=up_to).contains(id) && !self.is_placard(*id));
         match self.reviewed_state(twins).restarted_at < came_at {
             true => Ok(Listed { ids, up_to }),
             false => refuse("it is no longer sure of its disk"),

@@ -48,7 +48,7 @@ impl Trio {
         self.answer(&mut clerk)
     }
 
-    fn list(&mut self, site: Site, request: Request) -> Listed {
+    pub(super) fn list(&mut self, site: Site, request: Request) -> Listed {
         let Reply::Listed(listed) = self.request(site, request).1 else { panic!("it has refused") };
         listed
     }

@@ -57,3 +57,10 @@ fn partitions_that_move_and_those_that_stay_each_get_a_placard() {
     trio.give_away(&people, crate::layout::Stage::Copying);
     assert_eq!(counts(&mut trio), [4; 3]);
 }
+
+#[test]
+fn a_backup_has_no_placard() {
+    let (mut trio, others) = (Trio::after_total_loss(&People::new(1)).0, People::new(2));
+    trio.found(&others);
+    assert_eq!(trio.list(A, super::backups::ALL).ids, [others.id].into());
+}
