@@ -309,6 +309,7 @@ impl Mailboxes {
                 }
             }
         }
+        state.moves.resume_copy(|| self.room_bytes());
         state.begin_due_tours(now);
         state.review_loans(self);
         state.bridge_overdue(self, now);

@@ -3,7 +3,7 @@
 //! Each relay of the new cell tours the former cell's disks as it does its twins'. Before the handover that only saves
 //! time. After it, no former relay confirms anything, and any two sure ones have all that was confirmed between them.
 //!
-//! Until the handover nothing rests on a copy, so it stops when the relay has no more room.
+//! Until the handover nothing rests on a copy, so it stops while the relay has no more room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -73,8 +73,8 @@ struct Coming {
     /// When the last tour began, and when it took this layout.
     began_ms: u64,
     since_ms: Option<u64>,
-    /// Whether it has stopped copying for want of room.
-    is_full: bool,
+    /// The room for want of which it has stopped copying.
+    lacked_bytes: Option<u64>,
 }
 
 impl fmt::Display for Arrival {
@@ -102,7 +102,8 @@ impl Moves {
         let sites = Site::ALL.into_iter().filter(|_| layout.partner_of(*cell).is_some());
         self.others = sites.map(|site| (site, Twin::default())).collect();
         self.coming = layout.moving().filter(|it| it.to == *cell).map(|moving| {
-            let (met, good_tours, failed_tours, began_ms, since_ms, is_full) = Default::default();
+            let (met, good_tours, failed_tours, began_ms, since_ms, lacked_bytes) =
+                Default::default();
             Coming {
                 moving: moving.clone(),
                 site: *site,
@@ -111,7 +112,7 @@ impl Moves {
                 failed_tours,
                 began_ms,
                 since_ms,
-                is_full,
+                lacked_bytes,
             }
         });
     }
@@ -156,11 +157,23 @@ impl Moves {
         }
     }
 
-    /// Stops copying under this layout, and says whether it may.
-    pub fn give_up_copy(&mut self) -> bool {
+    /// Stops copying until the relay has any room.
+    pub fn give_up_copy(&mut self) {
+        self.await_room(1);
+    }
+
+    /// Goes on with a copy that has stopped, if the relay has the room for it now.
+    pub fn resume_copy(&mut self, room_bytes: impl Fn() -> u64) {
+        if let Some(coming) = &mut self.coming {
+            coming.lacked_bytes.take_if(|lacked| *lacked <= room_bytes());
+        }
+    }
+
+    /// Stops copying until the relay has room for so many `bytes`, and says whether it may.
+    fn await_room(&mut self, bytes: u64) -> bool {
         let coming = self.coming.as_mut().filter(|it| it.moving.stage != Stage::HandedOver);
         let Some(coming) = coming else { return false };
-        coming.is_full = true;
+        (coming.lacked_bytes, coming.good_tours) = (coming.lacked_bytes.max(Some(bytes)), 0);
         for other in self.others.values_mut() {
             (other.catching_up, other.pulls) = Default::default();
         }
@@ -190,7 +203,7 @@ impl Moves {
             Some(it) if it.moving.stage == Stage::HandedOver => {
                 self.is_awaited() && it.met.len() >= 2 && !other.catching_up.is_done
             }
-            Some(it) => site == it.site && !it.is_full,
+            Some(it) => site == it.site && it.lacked_bytes.is_none(),
             None => false,
         };
         let is_free = |it: &Twin| it.is_greeted(TwinLane::Bulk) && it.catching_up.tour.is_none();
@@ -209,7 +222,7 @@ impl Moves {
         let mailboxes_pulled = tours.map(|it| it.pulled).sum();
         let is_linked = |site: &Site| self.others[site].is_greeted(TwinLane::Bulk);
         Some(match coming.moving.stage {
-            _ if coming.is_full => Arrival::Full,
+            _ if coming.lacked_bytes.is_some() => Arrival::Full,
             Stage::HandedOver if !self.is_awaited() && saved == self.arrived => Arrival::Arrived,
             // The copy needs one former relay, but the handover must not begin unless it can end.
             _ if self.others.keys().filter(|it| is_linked(it)).count() < 2 => Arrival::Unlinked,
@@ -259,7 +272,7 @@ impl TwinLink {
     pub(super) fn admits(&self, bytes: usize) -> bool {
         self.peer == Peer::Twin(self.site)
             || bytes as u64 <= self.relay.room_bytes()
-            || self.with_state(|_, state| state.moves.give_up_copy()) == Some(false)
+            || self.with_state(|_, state| state.moves.await_room(bytes as u64)) == Some(false)
     }
 
     /// Counts a tour of a former relay that has ended. `source` is that relay's certainty throughout.

@@ -28,6 +28,16 @@ fn a_new_relay_whose_disk_is_full_gives_up_the_copy() {
 }
 
 #[test]
+fn a_new_relay_whose_disk_has_been_freed_goes_on_with_the_copy() {
+    let (is_full, now) = (Arc::new(std::sync::atomic::AtomicBool::new(true)), Trio::new().now());
+    let new = relay_on(depot().full_while(is_full.clone()), 1, A);
+    new.tend(now).unwrap();
+    is_full.store(false, std::sync::atomic::Ordering::SeqCst);
+    new.tend(now).unwrap();
+    assert_eq!(new.cell_figures(now).unwrap().arrival, Some(Arrival::Unlinked));
+}
+
+#[test]
 fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
     let (relay, now) = (|cell, site| relay_on(depot(), cell, site), Trio::new().now());
     let (new, mut links) = (relay(1, A), Vec::new());
