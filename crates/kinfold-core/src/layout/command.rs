@@ -299,6 +299,11 @@ impl Command {
                         false => Ok(Err(Step::Wait(why))),
                     };
                 }
+                if let Some(Post { name, .. }) = first_with_records(staffing, layout, replies) {
+                    return Ok(Err(Step::Wait(format!(
+                        "{name} is still handing push tokens to their new cell. If you stop it, they may be lost."
+                    ))));
+                }
                 return Ok(unless_present(plan));
             }
             Goal::Move(partitions, to) => {
@@ -365,10 +370,26 @@ fn why_still_needed(staffing: &Staffing, layout: &Layout, replies: &Replies) -> 
         let [one, other] = old.site.others();
         [(one, other), (other, one)].into_iter().find_map(|(own, twin)| {
             let post = layout.relay_of(old.cell?, own)?;
-            (!figures(replies, post)?.is_level_with(twin))
+            let (stays, goes) = (figures(replies, post)?, figures(replies, old)?);
+            // Neither can confirm or catch up, so waiting would only keep the cell from a disk with room.
+            let are_both_full = stays.is_short && goes.is_short;
+            (!stays.is_level_with(twin) && !are_both_full)
                 .then(|| format!("{} cannot do without {} yet.", post.name, old.name))
         })
     })
+}
+
+/// A relay that would take the last copies of push records along. They follow their partitions at their own pace.
+fn first_with_records<'a>(
+    staffing: &Staffing,
+    layout: &'a Layout,
+    replies: &Replies,
+) -> Option<&'a Post> {
+    let cells = &layout.cells() - &staffing.lost;
+    let old = cells.into_iter().map(|cell| staffing.dismissed(layout, cell));
+    let has_any =
+        |post: &&Post| figures(replies, post).is_some_and(|it| it.may_have_foreign_records);
+    old.filter(|all| all.len() > 1).flatten().find(has_any)
 }
 
 /// The stage that follows, which is none after the last. Each reply is of a relay that has synced this one.

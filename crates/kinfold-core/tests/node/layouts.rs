@@ -1,5 +1,7 @@
 //! Commands that change the layout of cells. The cluster audits every frame that a relay sends to a phone.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use kinfold_core::cluster::{Compared, MemoryBucket, SiteHealth};
 use kinfold_core::layout::{Goal, Partition, Stage};
 use kinfold_core::*;
@@ -318,6 +320,25 @@ fn each_relay_of_a_cell_is_replaced_in_turn_and_nothing_is_lost() {
             let staffing =
                 it.world.staffing(&[(it.relay(it.from, site), Some(it.from))], [].into());
             it.world.command(staffing.map(Goal::Staff));
+            it.finish();
+        }
+    });
+}
+
+#[test]
+fn three_relays_whose_disks_are_full_are_replaced_in_turn() {
+    let mut it = Service::new();
+    it.passes_on(b"one", |it| {
+        let relays = [0, 1, 2].map(|site| it.relay(it.from, site));
+        for relay in relays {
+            it.world.peers[relay].is_nearly_full.store(true, SeqCst);
+        }
+        it.world.run_for(5_000);
+        for relay in relays {
+            let staffing = it.world.staffing(&[(relay, Some(it.from))], [].into());
+            it.world.command(staffing.map(Goal::Staff));
+            it.run_until(|it| it.world.command_outcome().is_some());
+            it.world.peers[relay].is_nearly_full.store(false, SeqCst);
             it.finish();
         }
     });

@@ -60,6 +60,8 @@ pub struct Waking {
     shared: Mutex<Option<cell::Shared>>,
     /// A count from the plan, which is locked while the store is waited for.
     phones: AtomicUsize,
+    /// The number of the layout under which it has no record of another cell, or 0.
+    sorted_under: AtomicU64,
 }
 
 /// How a relay's pushes can reach a phone.
@@ -216,6 +218,7 @@ impl Waking {
             orders,
             shared,
             phones: 0.into(),
+            sorted_under: 0.into(),
         })
     }
 

@@ -17,6 +17,8 @@ pub(super) struct Round {
     last: Option<PeerKey>,
     page_ms: u64,
     repeat: Repeat,
+    /// Whether one has begun since the last was asked for.
+    has_begun: bool,
 }
 
 /// When the round after the present one begins, the soonest last.
@@ -39,8 +41,13 @@ impl Round {
         self.repeat_after(Repeat::Soon);
     }
 
+    /// Whether a whole round has passed in which no further one was asked for.
+    pub fn is_done(&self) -> bool {
+        self.has_begun && self.last.is_none()
+    }
+
     fn repeat_after(&mut self, repeat: Repeat) {
-        (self.repeat, self.next_ms) = (repeat.max(self.repeat), 0);
+        (self.repeat, self.next_ms, self.has_begun) = (repeat.max(self.repeat), 0, false);
     }
 
     /// The phones to look at now.
@@ -65,6 +72,7 @@ impl Round {
             });
         }
         if self.page_ms <= now_ms {
+            self.has_begun |= self.last.is_none();
             phones = depot.phones(self.last, PAGE_PHONES)?;
             self.last = phones.get(PAGE_PHONES - 1).copied();
             // Once it has been round, a relay has a timer for every push.

@@ -27,6 +27,9 @@ pub struct CellFigures {
     /// The admitted journals whose slips may have yet to say so. Until then, only this relay knows.
     #[serde(default)]
     pub unshared_admissions: u64,
+    /// Whether it may have push records that have yet to reach the cell which holds their phones.
+    #[serde(default)]
+    pub may_have_foreign_records: bool,
     /// Since it started.
     pub counts: CellCounts,
     /// Both its twins.
@@ -109,6 +112,7 @@ impl Mailboxes {
     /// Unless it is no relay of a cell.
     pub fn cell_figures(&self, now: Time) -> Option<CellFigures> {
         let twins = self.twins.as_ref()?;
+        let may_have_foreign_records = self.may_have_foreign_records();
         let (state, ago) = (twins.state(), |at_ms| now.monotonic_ms.saturating_sub(at_ms));
         let figures = state.twins.iter().map(|(site, twin)| {
             let is_linked = TwinLane::ALL.into_iter().all(|lane| twin.is_greeted(lane));
@@ -132,6 +136,7 @@ impl Mailboxes {
             damaged_mailboxes: state.disk.damaged.len() as u64,
             waiting_mailboxes: state.rounds.open_count() as u64,
             unshared_admissions: self.passes.unshared() as u64,
+            may_have_foreign_records,
             counts: state.counts,
             twins: figures.collect(),
             arrival: state.moves.arrival(state.saved_arrival()),

@@ -141,6 +141,12 @@ fn settled_claim_ms(pace: &Pace) -> u64 {
 }
 
 impl Mailboxes {
+    /// Whether it may have push records that have yet to reach their cell.
+    pub(in crate::relay) fn may_have_foreign_records(&self) -> bool {
+        let both = self.waking.get().zip(self.membership());
+        both.is_some_and(|(waking, it)| waking.sorted_under.load(SeqCst) != it.layout.number())
+    }
+
     pub(in crate::relay) fn plan_cell_pushes(
         &self,
         forwarder: &Forwarder,
@@ -173,7 +179,8 @@ impl Mailboxes {
             turn.plan.begin(Some(at_ms), !self.is_half_full(), now);
             turn.look_at_all(turns.or_all(), at_ms)?;
         }
-        let pushes = turn.end()?;
+        let (number, pushes) = (turn.shared.layout.number(), turn.end()?);
+        waking.sorted_under.store(if plan.round.is_done() { number } else { 0 }, SeqCst);
         waking.phones.store(plan.phones(), SeqCst);
         drop((plan, shared));
         self.unmark(waking, marked, now).map(|()| pushes)
@@ -218,6 +225,9 @@ impl Turn<'_> {
             self.send(far, &Letter::Hello(self.shared.clock.readings(now_ms)));
             self.recall(far);
             self.shared.twins_blind_ms.retain(|(twin, _), _| *twin != far);
+            self.plan.round.hurry();
+        } else if !self.plan.round.is_done() {
+            // It may be waiting to hand records over to that relay.
             self.plan.round.hurry();
         }
     }

@@ -138,6 +138,8 @@ impl Turn<'_> {
         {
             self.shared.handed.remove(&phone);
             *own = Copy::default();
+            // It shows whether that was the last.
+            self.plan.round.hurry();
         }
         Ok(())
     }

@@ -434,3 +434,39 @@ fn a_phone_whose_journals_are_all_in_other_cells_keeps_its_token_as_long_as_any_
         assert_eq!(cells.reasons(10), reasons);
     }
 }
+
+impl Cells {
+    /// Whether a command that removes cell 1 would go ahead, if it held nothing.
+    fn lets_cell_1_go(&mut self) -> bool {
+        use crate::layout::{Command, Goal, Kept, Reply, Staffing, Step};
+        let (secret, mut plan) = (SigningSecret::from_bytes([7; 32]), self.layout.plan().clone());
+        plan.holdings.iter_mut().for_each(|it| it.cell = 0);
+        let layout = Layout::sign(1, plan.clone(), self.layout.service(), &secret).unwrap();
+        let staffing =
+            Staffing { sites: plan.sites, relays: plan.relays[..3].into(), lost: [].into() };
+        let reply = |(relay, post): (usize, &crate::layout::Post)| {
+            let now = self.time(relay);
+            let figures = self.node(relay).mailboxes().cell_figures(now);
+            (post.key, Reply { kept: Kept::new(layout.clone()), figures, has_word: None })
+        };
+        let replies = layout.relays().iter().enumerate().map(reply).collect();
+        let mut command = Command::new(Goal::Staff(staffing), layout, secret, 1).unwrap();
+        assert_eq!(command.hear(&replies, 0), Ok(Step::Next));
+        command.hear(&replies, 0) == Ok(Step::Next)
+    }
+}
+
+#[test]
+fn a_cell_is_removed_only_once_its_records_have_reached_their_new_cell() {
+    let mut old = Cells::new();
+    old.register(0, 1);
+    let records = old.node(2).mailboxes().push_records(None, 9).unwrap();
+    let mut cells = Cells::new();
+    (0..3).for_each(|far| cells.part(4, far));
+    cells.node(4).mailboxes().take_push_records(&records).unwrap();
+    cells.pushes(10);
+    assert!(!cells.lets_cell_1_go());
+    cells.heal();
+    cells.pushes(2);
+    assert!(cells.has_record(0) && cells.lets_cell_1_go());
+}
