@@ -51,6 +51,22 @@ fn three_relays_of_0_9_0_come_across() {
 }
 
 #[test]
+fn rot_in_a_relays_log_leaves_the_wait_on() {
+    let (it, [_, whole, _]) = three_relays();
+    it.import(&format!("{whole} --copy=earlier")).unwrap();
+    let log = it.path(&format!("{whole}/data/mailboxes/log-0000000000000000"));
+    let sound = fs::read(&log).unwrap();
+    for at in [0, sound.len() / 2, sound.len() - 1] {
+        let mut rotten = sound.clone();
+        rotten[at] ^= 1;
+        fs::write(&log, rotten).unwrap();
+        it.assert_refused(&last(&whole), Kind::Refused, "`--refill`");
+    }
+    let report = it.import(&format!("{} --refill", last(&whole))).unwrap();
+    assert_eq!(report["awaited"].as_array().unwrap().len(), 2);
+}
+
+#[test]
 fn a_trimmed_mailbox_whose_partner_is_lost_is_refilled() {
     let (it, [trimmed, whole, third]) = three_relays();
     assert_eq!(counts(&it.import(&format!("{} --refill", last(&trimmed))).unwrap())[2], 1);

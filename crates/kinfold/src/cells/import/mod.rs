@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use kinfold_core::backup::{Entry, Source};
 use kinfold_core::layout::Goal;
-use kinfold_core::{Contact, JournalId, PeerKey};
+use kinfold_core::{Contact, JournalId, Losses, PeerKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
@@ -93,8 +93,10 @@ impl Import {
             false => RelayOptions::load(config)?.bucket,
         };
         let bucket = bucket.map(|it| OpenBucket::new(&it, service)).transpose()?;
-        let source = OldSource::open(self, service, &mut |it| tell(ImportNews::Progress(it)))?;
+        let mut source = OldSource::open(self, service, &mut |it| tell(ImportNews::Progress(it)))?;
         let (key, is_final) = (source.key, source.is_final);
+        let Losses { mailboxes: damaged, has_unnamed } =
+            source.folder.as_mut().map(|it| std::mem::take(&mut it.losses)).unwrap_or_default();
 
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
@@ -123,12 +125,12 @@ impl Import {
             reading.start(scope, found);
             runtime.block_on(async {
                 let giver = operator.giver(Source::Import).await?;
-                imported.give_all((giver, finds), || reading.percent(), &mut tell).await
+                imported.give_all((giver, finds), damaged, || reading.percent(), &mut tell).await
             })
         })?;
         drop(reading);
         if is_final {
-            self.require_all(&imported)?;
+            self.require_all(&imported, has_unnamed)?;
             let progress = |what: &str| tell(ImportNews::Progress(what));
             runtime.block_on(operator.stop_awaiting(key, progress))?;
             imported.out_of_date = imported.mailboxes - imported.left_behind;
@@ -137,21 +139,28 @@ impl Import {
     }
 
     /// Once the wait has ended, members upload what is left behind, and objects that nothing names are deleted.
-    fn require_all(&self, &Imported { mailboxes, left_behind, .. }: &Imported) -> Result<()> {
-        if left_behind == 0 || self.refill {
+    fn require_all(&self, imported: &Imported, has_unnamed_losses: bool) -> Result<()> {
+        let Imported { mailboxes, left_behind, .. } = imported;
+        if self.refill || (*left_behind == 0 && !has_unnamed_losses) {
             return Ok(());
         }
+        let what = match left_behind {
+            0 => "the old relay's log is damaged, so any mailbox may lack saves".into(),
+            _ => format!("{left_behind} of the {mailboxes} mailboxes have not come across whole"),
+        };
         Err(Error::Refused(format!(
-            "{left_behind} of the {mailboxes} mailboxes have not come across whole. Mend that, or import the other old \
-             relays first. Then run this again. With `--refill` it ends anyway, and members fill those mailboxes"
+            "{what}. Mend that, or import the other old relays first. Then run this again. With `--refill` it ends \
+             anyway, and members fill those mailboxes"
         )))
     }
 }
 
 impl Imported {
+    /// The `damaged` mailboxes may read as sound, at an earlier commit, or be gone.
     async fn give_all(
         &mut self,
         (mut giver, mut finds): (Giver, mpsc::Receiver<Result<Found>>),
+        damaged: Vec<JournalId>,
         percent: impl Fn() -> u64,
         tell: &mut impl FnMut(ImportNews),
     ) -> Result<()> {
@@ -160,6 +169,8 @@ impl Imported {
         let mut leave = |id, why, tell: &mut dyn FnMut(ImportNews)| {
             left_behind.insert(id).then(|| tell(ImportNews::LeftBehind(id, why)));
         };
+        damaged.iter().for_each(|id| leave(*id, LeftBehind::Damaged, tell));
+        let mut gone = BTreeSet::from_iter(damaged);
         while let Some(found) = finds.recv().await {
             let entry = match found? {
                 Found::Entry(entry) => entry,
@@ -173,6 +184,7 @@ impl Imported {
                 }
                 Found::Mailbox(id, outcome) => {
                     self.mailboxes += 1;
+                    gone.remove(&id);
                     outcome.unwrap_or_else(|why| leave(id, why, tell));
                     let (percent, megabytes) = (percent(), giver.tally().bytes / 1_000_000);
                     let mailboxes = self.mailboxes;
@@ -190,6 +202,7 @@ impl Imported {
         }
         giver.flush().await?.into_iter().for_each(|id| leave(id, LeftBehind::Trimmed, tell));
         (self.push_records, self.bytes) = (giver.tally().push_records, giver.tally().bytes);
+        self.mailboxes += gone.len() as u64;
         self.left_behind = left_behind.len() as u64;
         Ok(())
     }
