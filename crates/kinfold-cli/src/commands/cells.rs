@@ -134,10 +134,7 @@ fn numbers(cells: &[String]) -> Result<BTreeSet<Cell>> {
 }
 
 pub async fn status(mut operator: Operator) -> Report {
-    let mut relays = operator.status().await;
-    if operator.follow(&relays) {
-        relays = operator.status().await;
-    }
+    let relays = operator.present_status().await;
     let layout = operator.layout();
     let state = |cell| (cell, CellState::of(cell, layout, &relays));
     let states = BTreeMap::from_iter(layout.cells().into_iter().map(state));
@@ -151,7 +148,9 @@ pub async fn status(mut operator: Operator) -> Report {
         report = match cell {
             Some(cell) => {
                 let partitions = counted(layout.partitions_of(cell).count(), "partition");
-                report.line(format!("Cell {cell}, with {partitions}, {}", in_words(states[&cell])))
+                let is_full = own.iter().flat_map(|it| &it.status).any(RelayStatus::is_at_limit);
+                let state = in_words(states[&cell], is_full);
+                report.line(format!("Cell {cell}, with {partitions}, {state}"))
             }
             None if own.is_empty() => report,
             None => report.line("Relays that only forward:"),
@@ -171,8 +170,9 @@ fn move_line(moving: &Move) -> String {
     format!("Partitions {moving} {stage}. If that command was killed, run it again.")
 }
 
-fn in_words(state: CellState) -> &'static str {
+fn in_words(state: CellState, is_full: bool) -> &'static str {
     match state {
+        CellState::Whole if is_full => "is whole, but refuses saves for want of room:",
         CellState::Whole => "is whole:",
         CellState::CatchingUp => "confirms, and is catching up:",
         CellState::Reduced => "confirms, but is not whole:",
@@ -228,6 +228,9 @@ fn relay_lines(relay: &RelayReport, layout: &Layout) -> Vec<String> {
     }
     if let Some((cell, figures)) = relay.cell.zip(status.cell.as_ref()) {
         lines.extend(catching_up_lines(cell, figures, layout).iter().map(|it| format!("    {it}")));
+    }
+    if relay.cell.is_some() && status.is_at_limit() {
+        lines.push("    It is at its limit: raise `total_bytes_max`, or add a cell.".into());
     }
     lines.extend(status.unhealthy.iter().map(|why| format!("    It is not healthy: {why}")));
     for twin in &status.twins {

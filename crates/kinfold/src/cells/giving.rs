@@ -55,7 +55,7 @@ impl Operator {
             let own = reports.iter().filter(|it| it.cell == Some(*cell));
             let own = own.filter_map(|it| it.status.as_ref());
             let short = own.clone().filter(|it| it.cell.as_ref().is_some_and(|it| it.is_short));
-            short.count() >= 2 || own.clone().any(|it| it.held_bytes >= it.held_bytes_max)
+            short.count() >= 2 || own.clone().any(|it| it.is_at_limit())
         };
         match self.layout.busy_cells().into_iter().find(is_full).filter(|_| bytes > 0) {
             Some(cell) => Err(Error::Refused(format!(

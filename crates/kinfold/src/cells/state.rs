@@ -50,6 +50,13 @@ impl CellState {
 }
 
 impl RelayReport {
+    /// Whether the link between two twins that both answer has ended within the last second.
+    pub(super) fn are_relinking(reports: &[Self]) -> bool {
+        let answers = |name: &str| reports.iter().any(|it| it.name == name && it.status.is_some());
+        let mut links = reports.iter().flat_map(|it| &it.status).flat_map(|it| &it.twins);
+        links.any(|it| it.fault.is_some() && it.fault_s == 0 && answers(&it.name))
+    }
+
     fn figures(&self) -> Option<&CellFigures> {
         self.status.as_ref()?.cell.as_ref()
     }
@@ -134,6 +141,21 @@ mod tests {
             ("/cell/certainty", json!("New")),
         ] {
             assert_eq!(state(&[(1, field, value)]), CellState::CatchingUp, "{field}");
+        }
+    }
+
+    #[test]
+    fn only_a_link_that_has_just_ended_between_twins_that_answer_is_waited_for() {
+        let report = |name: &str, status| {
+            let (name, site, status) = (name.into(), String::new(), serde_json::from_value(status));
+            RelayReport { name, site, cell: Some(0), status: status.unwrap(), fault: None }
+        };
+        for (fault_s, twin, expected) in
+            [(0, json!({}), true), (1, json!({}), false), (0, Value::Null, false)]
+        {
+            let own = json!({ "twins": [{ "name": "b", "fault": "ended", "fault_s": fault_s }] });
+            let reports = [report("a", own), report("b", twin)];
+            assert_eq!(RelayReport::are_relinking(&reports), expected);
         }
     }
 

@@ -11,7 +11,7 @@ use kinfold_core::layout::{Layout, Post};
 use kinfold_core::{Cell, CellFigures, Hash, PeerKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::greeting::{Greeting, Purpose};
@@ -22,6 +22,8 @@ use crate::{Error, RelayOptions, Result};
 
 /// How long a relay has to answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+/// Between two questions while twins link again.
+const RELINK_PAUSE: Duration = Duration::from_millis(100);
 
 /// Whoever has a service's key and its layout.
 pub struct Operator {
@@ -94,6 +96,13 @@ pub struct PeerStatus {
     pub links_ended: u64,
 }
 
+impl RelayStatus {
+    /// Whether it answers `full` to saves, whatever room its disk has.
+    pub fn is_at_limit(&self) -> bool {
+        self.held_bytes >= self.held_bytes_max
+    }
+}
+
 impl Operator {
     /// Reads the key and the layout that go with a service's description, or with the settings of one of its relays.
     /// It is `None` for other settings.
@@ -127,6 +136,22 @@ impl Operator {
         latest.map(|latest| self.layout = latest.clone()).is_some()
     }
 
+    /// The [`status`](Self::status) under the relays' own layout, which it follows. A new layout ends all links, so it
+    /// gives twins that answer a moment to link again.
+    pub async fn present_status(&mut self) -> Vec<RelayReport> {
+        let start = Instant::now();
+        loop {
+            let reports = self.status().await;
+            if self.follow(&reports) {
+                continue;
+            }
+            if start.elapsed() >= PATIENCE || !RelayReport::are_relinking(&reports) {
+                return reports;
+            }
+            sleep(RELINK_PAUSE).await;
+        }
+    }
+
     /// Asks all relays at once, and returns within 3 s of finding their addresses.
     pub async fn status(&self) -> Vec<RelayReport> {
         let asker = Asker::new(&self.secret);
@@ -150,10 +175,7 @@ impl RelayOptions {
     pub(crate) fn generations_of_cells(&self, has_own: bool) -> Result<Vec<u64>> {
         let Some(cells) = &self.cells else { return Ok(Vec::new()) };
         let mut operator = Operator::with(&self.key_file, cells.layout_file.clone())?;
-        let reports = block_on(|| async {
-            let reports = operator.status().await;
-            Ok(if operator.follow(&reports) { operator.status().await } else { reports })
-        })?;
+        let reports = block_on(|| async { Ok(operator.present_status().await) })?;
         let own =
             operator.layout.relay_with(PeerKey(open_given_key(&cells.own_key_file)?.public()));
         let known = reports.iter().filter_map(|it| it.cell.zip(it.status.as_ref()?.generation));
