@@ -21,7 +21,7 @@ Testers (models) had read these from the code, and had no time to try them. A ve
 | A start keeps the segments open that it has written afresh. | They are those of one replay, about 70 at most, and the first sync closes them before any phone is let in. |
 | A relay that lacks the mailbox drops an errand's revocation. | The phone sends it again in each wake. |
 | The bits of `vouched` change their meaning. | Nothing heeds them any more. |
-| A forwarder opens a separate relay's folder. | It answers nothing from it. |
+| A forwarder opens a separate relay's folder. | It answered nothing from it, and [now refuses it](bugs/forwarder-opens-a-separate-relays-folder.md). |
 | Cells that share `banned_file` overwrite each other's copy, and an import after `--lost` brings no bans. | The slips have each ban. At worst a wiped cell takes a banned journal again. |
 | An upload goes to the bucket before any look at room, and twins each rewrite a thin object. | Those cost only room. |
 | A restore or an import refuses a mailbox's goods if the cell has set a body aside since. | It does, but names that mailbox as incomplete and opens a gap, so guardians fill it. |

@@ -9,7 +9,7 @@
 use std::fs;
 use std::path::Path;
 
-use kinfold_core::{Membership, PeerKey};
+use kinfold_core::{Mailboxes, Membership, PeerKey};
 
 use super::kept;
 use crate::files::cannot;
@@ -45,6 +45,11 @@ fn claim_for_signer(data: &Path, signer: PeerKey) -> Result<()> {
             "a service with another `layout.key`, which only a backup can bring across",
         ),
     }
+}
+
+/// A relay that only forwards has no mark. It would tend the mailboxes of a separate relay, which an import still needs.
+pub(crate) fn require_empty(data: &Path, mailboxes: &Mailboxes) -> Result<()> {
+    if mailboxes.journal_count()? == 0 { Ok(()) } else { refuse(data, "a separate relay") }
 }
 
 fn refuse(data: &Path, theirs: &str) -> Result<()> {

@@ -46,8 +46,12 @@ impl RelayOptions {
             if self.cells.is_some() { self.limits.links_max } else { self.phones_max() };
         let limits = Limits { links_max, ..self.limits.clone() };
         mark::claim(&self.data, membership.as_ref())?;
+        let only_forwards = self.cells.is_some() && membership.is_none();
         let (note, bounds) = (self.folder_note(), (limits, cache_bytes, places));
         let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;
+        if only_forwards {
+            mark::require_empty(&self.data, &mailboxes)?;
+        }
         self.cells.iter().try_for_each(|cells| cells.exempt_first_disk(&mailboxes))?;
         Ok(mailboxes)
     }

@@ -158,6 +158,20 @@ async fn a_relay_opens_only_its_own_cells_data_folder() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_only_forwards_refuses_a_separate_relays_mailboxes() {
+    let old = crate::cluster::Cluster::start(1).await;
+    let _family = old.family().await;
+    old.relays[0].close().await.unwrap();
+    let (folder, mut description) = (tempfile::tempdir().unwrap(), description_of(2));
+    description.relays.truncate(4);
+    description.relays[3].cell = None;
+    description.init(folder.path()).unwrap();
+    let options = RelayOptions::load(&folder.path().join("relay-3/relay.toml")).unwrap();
+    let started = Relay::start(RelayOptions { data: old.relay_options(0).data, ..options }).await;
+    assert!(started.err().unwrap().to_string().contains("a separate relay"));
+}
+
 #[tokio::test]
 async fn a_relay_refuses_a_data_folder_that_had_another_signers_layouts() {
     let [former, anew] = [(); 2].map(|()| tempfile::tempdir().unwrap());

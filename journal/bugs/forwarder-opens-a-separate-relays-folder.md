@@ -1,0 +1,8 @@
+# A relay that only forwards ran on a separate relay's data folder
+
+- **Found by:** a tester of the operator's commands (a model), by reading.
+- **Showed:** it started without a word, though the manual says that a relay refuses such a folder. It served none of that mail, held the lock that an import needs, and tended those mailboxes as a lone relay does.
+- **Cause:** neither kind of relay marks its folder.
+- **Fix:** a relay that only forwards refuses a folder that has any mailbox.
+- **Test:** `a_relay_that_only_forwards_refuses_a_separate_relays_mailboxes`.
+- **Cost:** it has opened the folder by then, and so has upgraded one of an earlier release. An import reads either.
