@@ -71,13 +71,19 @@ impl Description {
                 last
             }
             Some(layout) => {
+                let known = BTreeSet::from_iter(
+                    layout.plan().relays.iter().chain(&plan.relays).map(|it| it.key),
+                );
+                // A run that was killed may have added relays which only the others' layout has.
+                let known = Some(known).filter(|_| !unfinished.exists());
                 let goal = Goal::Staff(Staffing { sites: plan.sites, relays: plan.relays, lost });
                 let secret = SigningSecret::from_bytes(secret.to_bytes());
                 let operator = Operator { secret, layout, layout_file: folder.join(LAYOUT) };
                 // From its first note on, a change can take effect though this run fails.
-                let keep = |command: &Command| match command.request().change {
-                    Some(_) => files::replace(&unfinished, UNFINISHED_TEXT),
-                    None => Ok(()),
+                let keep = |command: &Command| {
+                    let request = command.request();
+                    known.iter().try_for_each(|it| require_known(&request.layout, it))?;
+                    request.change.map_or(Ok(()), |_| files::replace(&unfinished, UNFINISHED_TEXT))
                 };
                 block_on(|| operator.run(goal, progress, keep))?
             }
@@ -203,6 +209,17 @@ impl Description {
         let layouts = paths.iter().map(|path| load_layout(path, PeerKey(secret.public())));
         let newest = layouts.collect::<Result<Vec<_>>>()?.into_iter().max_by_key(Layout::number);
         Ok((secret, newest))
+    }
+}
+
+/// An old copy of the operator's folder would remove each relay that has been added since.
+fn require_known(present: &Layout, known: &BTreeSet<PeerKey>) -> Result<()> {
+    match present.relays().iter().find(|it| !known.contains(&it.key)) {
+        None => Ok(()),
+        Some(Post { name, .. }) => Err(Error::Refused(format!(
+            "the service has a relay {name} that this folder has never heard of, and this would remove it. Copy \
+             {LAYOUT} from a relay that runs, and describe every relay of it that is to stay"
+        ))),
     }
 }
 

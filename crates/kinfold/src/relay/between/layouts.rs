@@ -13,11 +13,11 @@ use super::lanes::{Lane, Lanes};
 use super::{Between, Context, View};
 use crate::cells::Obedience;
 use crate::cells::greeting::{Greeting, Purpose};
-use crate::net::Reader;
+use crate::net::{Host, Reader};
 use crate::relay::supervisor::Stop;
 use crate::{Error, Result};
 
-/// How often a relay asks one that should have dialled it, and has not, for its layout.
+/// How often a relay compares layouts with one to which it has no link.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// How often it tries again to save a layout.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -71,22 +71,31 @@ impl Context {
         Greeting::new(theirs.purpose, layout).agree_with(theirs)
     }
 
-    /// Nobody dials a relay that has been replaced, or whose address has changed while it was away.
+    /// Nobody dials a relay that has been replaced, or whose address has changed while it was away. And one that has
+    /// missed the layout which added this relay drops it as a stranger, but knows the service's key.
     pub(super) async fn keep_asking(self, lane: Arc<Lane>) {
-        while let Some(view) = self.between.view_with(&lane) {
-            if lane.is_down()
-                && let Ok(mut reader) = self.host.dial_relay(&lane.relay).await
-            {
-                let connection = reader.connection.clone();
-                let ask = async {
-                    let theirs =
-                        Greeting::new(Purpose::Layout, &view.layout).exchange(&mut reader).await?;
-                    self.agree((&view.layout, theirs), &mut reader).await
-                };
-                connection.run(ask).await.ok();
+        let Self { service, between, host, .. } = &self;
+        while between.view_with(&lane).is_some() {
+            if lane.is_down() && !between.post.dials(&lane.relay) {
+                self.compare_layouts(host, &lane.relay).await.ok();
             }
             sleep(ASK_EVERY).await;
+            if lane.is_down() && between.view_with(&lane).is_some() {
+                let host =
+                    Host::new(&between.settings, service.credentials.clone(), &service.killed);
+                self.compare_layouts(&host, &lane.relay).await.ok();
+            }
         }
+    }
+
+    async fn compare_layouts(&self, host: &Arc<Host>, relay: &Post) -> io::Result<()> {
+        let (layout, mut reader) = (self.between.layout(), host.dial_relay(relay).await?);
+        let connection = reader.connection.clone();
+        let ask = async {
+            let theirs = Greeting::new(Purpose::Layout, &layout).exchange(&mut reader).await?;
+            self.agree((&layout, theirs), &mut reader).await
+        };
+        connection.run(ask).await
     }
 
     /// Takes a layout that could not be saved, though nobody may show it again.

@@ -193,7 +193,8 @@ impl Context {
     fn watch(&self, lane: &Arc<Lane>) {
         if self.between.post.dials(&lane.relay) {
             self.host.spawn(self.clone().keep_dialling(lane.clone()));
-        } else if lane.purpose == Purpose::Trunk {
+        }
+        if lane.purpose == Purpose::Trunk {
             self.host.spawn(self.clone().keep_asking(lane.clone()));
         }
     }
@@ -257,6 +258,7 @@ impl Context {
                 Purpose::Clerk if is_operator => {
                     return clerk::answer(&self, (theirs, peer == layout.signer()), reader).await;
                 }
+                Purpose::Layout => {}
                 _ if is_operator => return Err(refusal()),
                 _ => {}
             }

@@ -211,3 +211,38 @@ async fn init_makes_no_key_for_a_relay_that_only_its_own_layout_lacks() {
     assert_eq!(service.description.init(other.path()).unwrap(), layout);
     assert!(!other.path().join("front/own.key").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_gets_the_layout_though_all_that_it_knows_have_gone() {
+    let mut service = Service::start(1, 4).await;
+    let file = service.folder().join("relay-3/layout.toml");
+    let first = fs::read(&file).unwrap();
+    for relay in &service.relays {
+        relay.kill().await;
+    }
+    for index in 0..3 {
+        service.describe(index, &format!("new-{index}"), Some(0)).await;
+    }
+    let layout = service.description.init_after_loss(&service.folder(), [0].into(), |_| {});
+    fs::write(&file, first).unwrap();
+    for index in 0..4 {
+        service.relays[index] = service.start_relay(index).await;
+    }
+    let number = layout.unwrap().number();
+    let has_it = async || (service.status(3).await.layout_number == number).then_some(());
+    eventually("the layout to arrive", has_it).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_from_an_old_folder_removes_no_relay_that_it_has_never_heard_of() {
+    let (mut service, other) = (Service::start(1, 3).await, tempfile::tempdir().unwrap());
+    for name in ["service.key", "layout.key", "layout.toml"] {
+        fs::copy(service.folder().join(name), other.path().join(name)).unwrap();
+    }
+    service.describe(3, "front", None).await;
+    let layout = service.description.init(&service.folder()).unwrap();
+    service.describe(3, "other", None).await;
+    let error = service.description.init(other.path()).unwrap_err().to_string();
+    assert!(error.contains("relay front"), "{error}");
+    assert_eq!(service.status(0).await.layout, layout.digest());
+}
