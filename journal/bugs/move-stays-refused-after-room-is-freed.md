@@ -5,4 +5,5 @@
 - **Cause:** the relay stopped copying for the rest of that layout.
 - **Fix:** it notes how much room it lacked, and goes on once it has that. Its copy then counts as good only after another tour.
 - **Test:** `a_new_relay_whose_disk_has_been_freed_goes_on_with_the_copy`.
+- **Not changed:** a relay looks at its disk once a second, so a move that begins within that second is still withdrawn.
 - **Cost:** none.

@@ -3,7 +3,7 @@
 
 import sys
 
-from cell import addresses, becomes, deploy, describe, dial_only, found_family, init, listens, running, save, start, summary
+from cell import addresses, becomes, deploy, describe, dial_only, found_family, init, kill, listens, running, save, start, summary
 from links import CONTROL, D
 from operating import must, whole
 from ports import free_port
@@ -28,6 +28,7 @@ start(*init()), whole(), found_family(), staff(OLD, "af")
 if not CONTROL:
     running["af"].terminate(), running["af"].wait()
 staff(OLD + NEW, *NEW), must("balance", "--empty", "0"), staff(NEW)
+kill(*OLD)
 CONTROL or start("af")
 dial_only("ann", "af")
 if not becomes(lambda: save("ann", "note"), 15):
