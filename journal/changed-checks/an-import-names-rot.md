@@ -2,4 +2,4 @@
 
 | Check | Was | Is |
 | --- | --- | --- |
-| The case `rotten-log-comes-in-as-current` | The import could exit with 0, and had to end the wait by itself. | It must [exit with 4](../bugs/import-says-nothing-of-rot.md), and end the wait with `--refill`. What it demands of wakes is unchanged. |
+| The cases `rotten-log-comes-in-as-current` and `cut-log-comes-in-as-current` | The import could exit with 0, and had to end the wait by itself. | It must [exit with 4](../bugs/import-says-nothing-of-rot.md), and end the wait with `--refill`. What it demands of wakes is unchanged. |

@@ -24,8 +24,12 @@ os.mkdir(f"{D}/service")
 shutil.copy(f"{D}/r0/relay.key", f"{D}/service/service.key")
 change(["a0", "b0", "c0"])
 need(becomes_whole(), "the cell is whole")
-done = service("import", f"{D}/r0/relay.toml", "--relay", links.contacts[0])
+words = ["import", f"{D}/r0/relay.toml", "--relay", links.contacts[0]]
+done = service(*words)
 need(done.returncode in (0, 4), done.stderr)
+if done.returncode == 0 and not CONTROL:
+    sys.exit("the import has said nothing of the cut")
+need(done.returncode == 0 or service(*words, "--refill").returncode == 0, "the import ends")
 if wake("tablet") == [0] and not has("tablet", "later"):
     sys.exit("it has caught up without the save")
 wake(*GUARDIANS)
