@@ -3,7 +3,21 @@
 
 import sys
 
-from cell import addresses, becomes, deploy, describe, dial_only, found_family, init, kill, listens, running, save, start, summary
+from cell import (
+    addresses,
+    becomes,
+    deploy,
+    describe,
+    dial_only,
+    found_family,
+    init,
+    kill,
+    listens,
+    running,
+    save,
+    start,
+    summary,
+)
 from links import CONTROL, D
 from operating import must, whole
 from ports import free_port
