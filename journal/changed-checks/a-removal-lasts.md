@@ -8,3 +8,7 @@
 | `nor_does_a_phone_that_it_proposes_as_a_guardian_until_it_is_no_longer_leaving` | The same for its newcomer. |
 | `known_issue_a_stolen_device_gets_no_later_save_though_its_rotation_beats_the_removal` | It passes, also with a new key, with one relay down and on a service. |
 | `a_removal_that_cannot_be_proposed_in_this_epoch_holds_no_save_back` | It also demands that the stolen device does not get the save. |
+
+**Second reader** (a model): the first and the last are as strict about the new rule. Two are looser.
+`nor_does_a_phone_that_it_proposes_as_a_guardian` now only demands twice that the newcomer lacks the save. It no longer catches a newcomer that stays shunned after the removal has ended, or a set-up in which it could never have got the save. To mend it, cancel the removal at the end and demand the save.
+In the former expected failure the thief met the mailboxes alone. Now all guardians wake with him, and could bring a mailbox a word that it lacked. To mend it, let him meet the mailboxes alone first.

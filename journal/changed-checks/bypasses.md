@@ -7,3 +7,6 @@
 | `a_named_fact_passes_an_honest_mailbox_that_has_it_only_with_a_tail` | That a full phone gets the fact, by taking the tail. | The model `tails.rs` has both of its cases among its own. The phone must get the fact, and not the tail. |
 | The model `tests/agreement/leaving.rs` | That no replica would give the save to the leaving device. | The same with bypasses, and also for the guardians that it proposes. |
 | `story` in `tests/node/space/thefts.rs` | | Its seeds draw and do what they did. It takes the way to fill a mailbox as an argument. |
+
+**Second reader** (a model): as strict. The model plays both cases of the test that is gone, as `WithTail` and `BeforeJunk`, and also bounds what the phone takes. The kind of relay that the other one tested no longer exists.
+The model of leaving keeps its property and its four refutations, and has more steps. The old stories keep their seeds, sizes and draws.

@@ -57,3 +57,12 @@ A wake that never ends still fails the stage, since no calm is over until every 
 The scene has draws of its own, so a seed plays the same steps however slow the machine is.
 
 On development builds, with a load of 76 to 224 on 32 cores, the stage passed 13 times in a row, in 75 to 116 s. On 1f96463d it fails with "under neither name".
+
+**Second reader** (a model): the new rules are a gain, and the manual had both behaviours before the checker allowed them. But **the stage in CI is looser, and so is the rule for spared values.**
+
+- With phones that listen, the checker skips the rule that no phone catches up while it is cut off, and counts a guardian that is cut off as in reach for "acknowledged early". The stage's only run had both rules in full, and now has not. To mend it, keep the old run, `--without listen`, beside the new one. `untimed` takes nothing from the old run, which never had that rule.
+- `Spares.allows` passes more than the manual does. It does not ask whether the writer held the batch, whether the batch had ended that value, or whether the write descends from the batch. And a batch whose call failed or was killed excuses a value for good, even in a calm, though it may never have been saved.
+  So if a phone that is online writes without naming values, a replaced value that shows after it is no longer caught beside any such batch. To mend it, demand that some view has shown the batch if it has puts, and allow nothing in a calm.
+- For a phone that is online, "saved again" passes a copy of any key that ever shared a batch with the kept one, whether or not that batch was orphaned.
+
+The second request to recover follows only a refusal that names a guardian change, with a later link to prove it. Any other stall still fails.

@@ -9,3 +9,5 @@ The last tester of cells (a model) read them, and judged the first and the third
 | `in_a_rolling_upgrade_new_goods_hear_busy_until_two_twins_know_them` | Its translator made the goods new only on twins' lanes. Now the late relay forwards the save to an old twin, in today's kind, and two sites truly confirm it. | The translator also ends the trunks between upgraded and old relays meanwhile. The test and its assertions are the same. |
 
 That confirmation was checked on the disks. With the trunks left open, four wakes of four caught up, each with one leg to another site. All three relays were then killed, and each had the save. With the trunks ended, two wakes of two did not catch up, and only the upgraded relay had it.
+
+**Second reader** (a model): the second is as strict again. All phones wake for 40 s, no wake of 8 s may fail, and the tablet meets the cut-off relay more often than it first did.

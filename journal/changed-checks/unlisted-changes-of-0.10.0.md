@@ -1,0 +1,26 @@
+# Changes of 0.10.0 that had no page
+
+**Second reader** (a model): I read each change to tests, cases, checkers and CI since the round's last merge, and ran none. No seed has changed, and no checker of the hostile runs. The six cases that left the known issues are unchanged.
+
+## Checks
+
+| Check | Change | Is it as strict? |
+| --- | --- | --- |
+| `known_issue_a_wait_runs_beside_two_full_disks_of_a_cell_only_if_the_owner_can_see_the_request` | It passed when it was written. Milestones [broke it](../bugs/cell-with-two-full-disks-never-rests.md), and it came in as an expected failure. | No. It now panics before its assertions, so it would not catch a thief's recovery that the owner never saw. Mend the simulated relay, and let the test pass with its steps unchanged. |
+| The model in `node/env/stance_holders/model.rs` | A peer that is neither a mailbox of the home nor a device now plays one of two devices. | Stricter for a stolen device. But it never gives `Reach::Other` to the count, so it would not catch a guardian or a foreign mailbox that attests a wait. A test of whole nodes still has the guardian. Play both kinds of peer. |
+| The expected failure for a batch that a successor copies key by key | It passes. | Yes, but the known issue that is left has no test. |
+| Two expected failures about pushes after a crash and news round a broken link | They pass, with the same steps. | Yes |
+| The tests of pushes, hot mailboxes, backups and reads on a full disk, and one planted bug | They follow new helpers or names, or demand more. | Yes |
+
+## Promises
+
+| Promise | Change | Does the journal show that no rule can keep it? |
+| --- | --- | --- |
+| A thief uses up a 22nd of a guardian's free logs. | A 15th | No. The old figure was untrue, and [the fix](../bugs/logs-multiply-with-each-commit.md) gives the new one as its cost. |
+| He takes about 9 GiB of a guardian's phone. | 13 with altered software | No. It was really 20, and [the fix](../bugs/named-orphans-fill-a-guardians-phone.md) chose three quarters of the total. |
+| Beyond one share, a recovery waits for a new relay. | For new guardians too | No. It is [the cost of bypasses](../tails.md#what-it-costs), which end a worse fault. |
+| `as_of` under two clocks that are ahead | It is now a limit of trust, and still a known issue with its test. | Only for rules in which guardians meet nobody but a relay. [The journal](../as-of.md#two-clocks-that-are-ahead) calls a server's nonce sound, and turns it down for its cost. Beside a bad relay, only the guardian's right clock is enough. |
+| A deletion reaches all but backups, removed devices and sleeping phones. | Nor a replaced service's objects before `--mark-bucket` | [Yes](../limits-tried-again.md). Only the operator can tell that service from a trial. |
+| A value that only a pending list names shows for a while. | The page adds that no rule can hide it sooner. | [Yes](../one-rule-for-values.md#the-two-conflicts), with a model. |
+
+One promise says more than its journal. A stolen device is to read no later save unless its own removal or addition commits first. [The journal](../a-removal-lasts.md#what-is-left) has a third way: the remover's own new key wins first, and a replica never had its letter.
