@@ -12,5 +12,10 @@
 
 **Cost.** A phone whose gift is not needed loses its link once, and dials again.
 
-**Open.** The real phone now receives 30 MB in most runs, and 17 in some. Ending a gift that leads an answer did not change that. In the first trace one link alone carried two copies, so that peer apparently
-both gives the film and answers with it. No cure was tried. The case is `known-issues/cases/stalls/jammed-phone-gets-film-twice.sh`.
+**A second cause.** The real phone still received 30 MB in most runs. Ending a gift that leads an answer did not change that, because one link carried both copies:
+a peer that had begun to give was then asked, and went on with both.
+
+**Its fix.** A phone ends its gift when it has an answer to send on the same link. The real phone received from 16.7 to 17.4 MB in four runs.
+
+**Its tests.** `a_phone_that_has_begun_to_give_a_film_does_not_also_answer_with_it`, which took 18.7 MB for a film of 10 before, and the case `jammed-phone-gets-film-twice`.
+A jam of the simulator's path never showed it, in 24 settings. A first peer that falls silent did.

@@ -445,6 +445,10 @@ impl Session {
         Some(gift.transfer.rank.urgency.class)
     }
 
+    pub fn is_answering(&self, id: JournalId) -> bool {
+        self.line.iter().any(|it| it.id == id && it.transfer.is_answer())
+    }
+
     pub fn is_sending(&self, id: JournalId) -> bool {
         self.line.iter().any(|waiting| waiting.id == id)
     }

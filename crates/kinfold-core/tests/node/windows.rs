@@ -165,3 +165,28 @@ fn phones_that_all_begin_to_give_in_a_jam_do_not_all_go_on() {
         world.frames.iter().filter(|it| it.1 == 6).map(|it| it.2.len()).sum();
     assert!(fetched_bytes < film_bytes * 3 / 2, "{fetched_bytes}");
 }
+
+/// The one that is asked first falls silent. The other gives unasked, and is then asked too.
+#[test]
+fn a_phone_that_has_begun_to_give_a_film_does_not_also_answer_with_it() {
+    let (mut world, film_bytes) = (World::new(0), 10_000_000);
+    world.only(&ROSTER[..6]);
+    world.put(OWNER, "film", &bytes(2, film_bytes));
+    world.run_for(20_000);
+    world.only(&[2, 3]);
+    world.frames.clear();
+    world.weather.downlinks.insert(6, (500_000, 0));
+    world.set_online(6, true);
+    let first = loop {
+        world.run_frames(1);
+        if let Some((from, ..)) = world.frames.iter().find(|it| it.1 == 6 && it.2.len() > 50_000) {
+            break *from;
+        }
+    };
+    world.hold_frames(first);
+    world.run_for(120_000);
+    assert!(world.status(6).bytes > film_bytes as u64);
+    let from_other = world.frames.iter().filter(|it| it.1 == 6 && it.0 != first);
+    let fetched_bytes: usize = from_other.map(|it| it.2.len()).sum();
+    assert!(fetched_bytes < film_bytes * 5 / 4, "{fetched_bytes}");
+}

@@ -43,6 +43,11 @@ impl Net {
         if access == Access::Full && channel.theirs.replace(ask.holds) != Some(ask.holds) {
             channel.expect(0, false);
         }
+        // The answer brings all that the peer wants of a gift, so that would only repeat it.
+        if session.is_answering(id) && session.gift_class(id).is_some() {
+            channel.effort.gave = None;
+            self.stop_giving(id, link);
+        }
         if access == Access::Full && ask.wants_pass {
             self.give_pass(env, id, link)?;
         }

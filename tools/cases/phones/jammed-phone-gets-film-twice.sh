@@ -2,7 +2,7 @@
 # After its path has jammed for 11 s, a phone with direct links receives a film of 15 MB about once.
 DOWN=1; OWN=a
 export DAY K; H=$(dirname "$(realpath "$0")")
-source "$H/../../../tools/cases/family.bash"
+source "$H/../family.bash"
 m=(); RELAYS=(); for i in 0 1; do c=$(contact $i); p=$(port); m+=($p:${c##*:}); RELAYS+=(--relay ${c%:*}:$p); done
 for g in g1 g2 g3 g4; do l=$(port); p=$(port); m+=($p:$l); k $g init $g "${RELAYS[@]}" --listen 127.0.0.1:$l --address 127.0.0.1:$p >/dev/null; done
 cat >px.py <<'PY'
