@@ -209,9 +209,9 @@ impl Net {
             channel.expect(0, false);
             return Ok(());
         }
-        if has_given {
-            // What it has named is out of date.
-            channel.doubt();
+        // What it has named is out of date, or the upload stays where it is.
+        if (channel.is_mailbox() && self.yield_to_upload(id, link)) || has_given {
+            self.channel(id, link).into_iter().for_each(Channel::doubt);
             return Ok(());
         }
         if !self.give(env, journal, link, &question, done, notices)? || question.shelves.is_some() {
@@ -397,7 +397,8 @@ impl Net {
         state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
         let had_turn = channel.has_turn();
-        let next = state.session.gift_class(id).map_or(State::Idle, |_| State::Giving);
+        let gift = state.session.gift_class(id).filter(|_| channel.turn_ends_ms() == u64::MAX);
+        let next = gift.map_or(State::Idle, |_| State::Giving);
         let asked = std::mem::replace(&mut channel.state, next);
         if gives_way {
             self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);

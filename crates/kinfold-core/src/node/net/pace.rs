@@ -4,6 +4,7 @@
 //! slow one is stopped, and the other shows its pace. The turn then stays unless the first is twice
 //! as fast. A pace counts only while no other link has a turn, since all share the phone's path.
 //! An upload would start again from nothing, so it moves only if a probe shows the other link to be twice as fast.
+//! A download on the same link moves without it.
 //! What the slow one has queued cannot be called back, so its link ends once none of that is needed.
 
 use super::channel::{Channel, State};
@@ -87,6 +88,10 @@ impl Net {
             if is_slow && (pace == 0 || !gives) {
                 return self.give_way(env, id, link);
             }
+            if is_slow && channel.is_fetching() {
+                // The word to stop queues behind the upload, so nobody waits for the answer's end.
+                return self.stop_answer(id, link, now_ms);
+            }
             filler_bytes = is_slow.then_some(pace * PROBE_MS / 1_000);
         }
         channel.contest = Some(Contest::Measured { since_ms: now_ms, moved_bytes });
@@ -141,7 +146,28 @@ impl Net {
     }
 
     fn give_way(&mut self, env: &mut Env, id: JournalId, link: LinkId) {
-        let at_ms = env.now.monotonic_ms + STOPPING_MS;
+        self.stop_answer(id, link, env.now.monotonic_ms + STOPPING_MS);
+        self.stop_giving(id, link);
+    }
+
+    /// Gives the turn back to a mailbox whose upload has gone on without it, and says whether there is one.
+    pub(super) fn yield_to_upload(&mut self, id: JournalId, link: LinkId) -> bool {
+        let uploads = |it: &&Channel| {
+            it.link != link
+                && matches!(it.contest, Some(Contest::Lost { .. }))
+                && self.links.get(&it.link).is_some_and(|it| it.session.gift_class(id).is_some())
+        };
+        let other = self.channels_of(id).find(uploads).map(|it| it.link);
+        let Some(other) = other.and_then(|link| self.channel(id, link)) else { return false };
+        other.contest = None;
+        if matches!(other.state, State::Idle) {
+            other.state = State::Giving;
+        }
+        true
+    }
+
+    /// Passes the turn on by `at_ms`. An upload on that link goes on meanwhile.
+    fn stop_answer(&mut self, id: JournalId, link: LinkId, at_ms: u64) {
         let Some((channel, state)) = self.ends(id, link) else { return };
         (channel.contest, channel.effort.gave) = (Some(Contest::Lost { at_ms }), None);
         // An answer that ends before it has named its heads would look complete.
@@ -149,7 +175,6 @@ impl Net {
             state.session.send(id, &Message::Full { is_final: true });
             channel.doubt();
         }
-        self.stop_giving(id, link);
         let topic = self.topics.entry(id).or_default();
         topic.channels.sort_by_key(|channel| channel.link == link);
         self.stirred.insert(id);

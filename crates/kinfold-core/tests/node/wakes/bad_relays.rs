@@ -131,17 +131,22 @@ fn a_wake_does_not_wait_for_the_answer_of_a_mailbox_that_has_been_outrun() {
 
 #[test]
 fn a_download_leaves_a_slow_mailbox_though_the_phones_uplink_is_slow() {
-    assert_leaves_a_slow_mailbox(false);
+    assert_leaves_a_slow_mailbox(&[RELAY, RELAY + 1], false);
+}
+
+#[test]
+fn a_download_leaves_a_slow_mailbox_amid_a_slow_upload() {
+    assert_leaves_a_slow_mailbox(&[RELAY], true);
 }
 
 #[test]
 #[should_panic(expected = "the film is late")]
-fn known_issue_a_download_leaves_a_slow_mailbox_amid_a_slow_upload() {
-    assert_leaves_a_slow_mailbox(true);
+fn known_issue_a_download_is_fast_though_the_only_fast_mailbox_takes_a_slow_upload() {
+    assert_leaves_a_slow_mailbox(&[RELAY + 1], true);
 }
 
-fn assert_leaves_a_slow_mailbox(uploads: bool) {
-    for slow in [RELAY, RELAY + 1] {
+fn assert_leaves_a_slow_mailbox(each: &[usize], uploads: bool) {
+    for &slow in each {
         let mut world = World::new(2);
         world.only(&[]);
         world.put(OWNER, "film", &bytes(1, 4 * PHOTO_BYTES));
@@ -154,5 +159,8 @@ fn assert_leaves_a_slow_mailbox(uploads: bool) {
         begin(&mut world, SECOND);
         world.run_for(8_000);
         assert_eq!(world.get(SECOND, "film", Scope::Latest).unwrap().len(), 1, "the film is late");
+        assert_eq!(end(&mut world, SECOND, 400_000), (true, vec![]));
+        let sent_bytes = world.counters(SECOND).bytes_sent;
+        assert!(sent_bytes < 2 * 4 * PHOTO_BYTES as u64 * 21 / 20, "{sent_bytes}");
     }
 }
