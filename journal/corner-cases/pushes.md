@@ -16,7 +16,8 @@ A mailbox stores a mark with all news that wakes a phone, until the phones' reco
 
 A question had better come twice than late, so the second of a journal's two separate mailboxes shows it at once too if:
 
-- it ranks third or later in its own list, which then names relays that phones do not use, such as stopped ones; or
+- it ranks third or later in its own list, which then names relays that phones do not use, such as stopped ones;
+- the phone that brings the question finds the first down, behind or wiped; or
 - the phone has not said, since that list last changed, that its journals' other mailboxes have its token.
 
 **Tests.** `a_flood_of_questions_is_bounded_and_hides_no_other_journals`, and `relay/push/tests/visible.rs`.

@@ -201,6 +201,8 @@ pub(crate) enum Message {
     },
     /// From a guardian in reply, and from the mailbox in an answer.
     Bypass(Box<Bypass>),
+    /// To a mailbox, after what it has been given: the journal's other mailbox may not show the newest questions.
+    Alone,
 }
 
 /// The least goes first.
@@ -485,6 +487,7 @@ impl Message {
                 | Self::Named(_)
                 | Self::BypassesWanted { .. }
                 | Self::Bypass(_)
+                | Self::Alone
         )
     }
 

@@ -148,6 +148,7 @@ impl Node {
                 node.net.review_withdrawn(&mut node.env, journal)?;
                 node.net.review_behind(&mut node.env, journal)?;
                 node.net.note_level_mailboxes(&mut node.env, journal)?;
+                node.net.review_partners(&mut node.env, journal)?;
                 node.net.witness_refills(&mut node.env, journal)?;
                 node.net.note_silent_holders(&mut node.env, journal)?;
                 node.net.review_drained(&mut node.env, id);

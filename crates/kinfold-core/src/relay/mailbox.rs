@@ -136,11 +136,11 @@ fn is_ignored(message: &Message) -> bool {
 
 /// Whether it is taken or refused together with its neighbours, in one piece of work.
 fn is_for_intake(message: &Message) -> bool {
-    use Message::{Ask, Bypass, Filled, Full, Had, Named, Outdated, Pass, Trace, Warning};
+    use Message::{Alone, Ask, Bypass, Filled, Full, Had, Named, Outdated, Pass, Trace, Warning};
     !matches!(
         message,
         Ask(_) | Outdated(_) | Had(_) | Filled(_) | Warning(_) | Pass(_) | Trace(_) | Full { .. }
-    ) && !matches!(message, Named(_) | Bypass(_))
+    ) && !matches!(message, Named(_) | Bypass(_) | Alone)
 }
 
 impl Caller<'_> {
@@ -201,6 +201,7 @@ impl Mailbox {
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Trace(heads) => mailbox.on_trace(replica, caller, &heads)?,
                     Message::Had(had) => mailbox.on_had(replica, caller, had)?,
+                    Message::Alone => mailbox.on_alone(replica, caller)?,
                     // An old relay may take further saves, of which no guardian can speak yet.
                     Message::Filled(_) if caller.relay.awaits_imports() => {}
                     Message::Filled(witness) => {
@@ -288,6 +289,19 @@ impl Mailbox {
             && let Some(needs) = waking.note_unplanned(replica, now)?
         {
             self.effects.posts.push(needs);
+        }
+        Ok(())
+    }
+
+    fn on_alone(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        caller: &Caller,
+    ) -> Result<()> {
+        if let Some(waking) = caller.relay.waking.get()
+            && self.listener(journal, rows, caller)?.reader.access == Access::Full
+        {
+            self.effects.posts.extend(waking.note_alone(journal, caller.now));
         }
         Ok(())
     }

@@ -152,6 +152,7 @@ pub fn each_message() -> Vec<Message> {
             guardian: AUTHOR,
             signature: Signature::NONE,
         })),
+        Message::Alone,
     ]
 }
 

@@ -384,6 +384,26 @@ fn a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians() {
 }
 
 #[test]
+fn a_guardian_that_brings_a_question_says_whether_the_other_mailbox_is_down_or_silent() {
+    for (fault, expected) in [("none", false), ("down", true), ("silent", true)] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.recover(SPARE[0], &[2]);
+        match fault {
+            "down" => world.set_online(RELAY, false),
+            "silent" => world.hold_frames(RELAY),
+            _ => {}
+        }
+        world.frames.clear();
+        world.set_online(2, true);
+        world.run_for(10_000);
+        let mut sent = world.frames.iter().filter(|(from, to, _)| (*from, *to) == (2, RELAY + 1));
+        let says_so = |frame: &[u8]| tap::describe(frame).to_lowercase().contains("alone");
+        assert_eq!(sent.any(|(.., frame)| says_so(frame)), expected, "{fault}");
+    }
+}
+
+#[test]
 fn a_service_pushes_the_owner_whenever_the_relay_that_took_a_request_dies() {
     for steps in 0..40 {
         let mut world = crate::cells::founded();

@@ -74,6 +74,11 @@ pub(in crate::node) struct Mailbox {
     pub word_wanted: Option<WordWanted>,
     /// The same for bypasses, with how many commits it held.
     pub bypasses_wanted: Option<(u64, Vec<crate::wire::Stretch>)>,
+    /// It has been found lost on this link, or founded anew since this phone last met it.
+    pub was_lost: bool,
+    /// Since when it has been level though its partner has not, and what it held when it was last due to hear that.
+    pub ahead_ms: Option<u64>,
+    pub told_alone: Option<Digest>,
 }
 
 /// What the answer to the last question is worth, the best first. Only a new question improves it.

@@ -22,6 +22,7 @@ mod lacked;
 pub(super) mod link;
 mod outcome;
 mod pace;
+mod partners;
 pub(super) mod passes;
 pub(super) mod path;
 mod refill;

@@ -133,6 +133,7 @@ impl Net {
         }
         mailbox.gaps = OpenGaps { is_alias: before.is_alias || gaps.is_alias, ..gaps };
         mailbox.witnessed = None;
+        mailbox.was_lost |= gaps.worst >= Some(Gap::Lost);
         if before.worst.is_none() && gaps.worst.is_some() {
             // Their last answers may be from before the gap, on links that have died since.
             let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);

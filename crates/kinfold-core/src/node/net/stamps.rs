@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::Net;
+use super::channel::Channel;
 use crate::journal::Journal;
 use crate::node::Env;
 use crate::rows::{Dirty, RowKey, Table};
@@ -30,10 +31,21 @@ impl Net {
     }
 
     /// The mailbox has taken the last one into account by now.
-    pub(super) fn on_stamp(&mut self, journal: &Journal, link: LinkId, stamp: Stamp) {
+    pub(super) fn on_stamp(
+        &mut self,
+        env: &mut Env,
+        journal: &Journal,
+        link: LinkId,
+        stamp: Stamp,
+    ) -> Result<()> {
+        let last = self.last_stamp(env, journal, link)?;
+        if let Some(mailbox) = self.channel(journal.id, link).and_then(Channel::mailbox_mut) {
+            mailbox.was_lost |= last.is_some_and(|it| it.generation != stamp.generation);
+        }
         if let Some(relay) = self.stamper(journal, link) {
             self.stamps.insert((journal.id, relay), stamp);
         }
+        Ok(())
     }
 
     /// Adds the journal's to the next commit, if there will be one anyway.

@@ -164,6 +164,10 @@ enum Event {
         far: PeerKey,
         look: u64,
     },
+    /// A member has seen that this journal's first mailbox may show no question.
+    Alone {
+        journal: u64,
+    },
     /// No twin has taken the record that the last look has written.
     Unconfirmed,
 }

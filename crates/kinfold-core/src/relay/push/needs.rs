@@ -105,6 +105,21 @@ impl Waking {
         self.note_needs((journal, rows), all, now)
     }
 
+    /// Notes that the journal's newest questions must not be left to its first mailbox.
+    pub(in crate::relay) fn note_alone(
+        self: &Arc<Self>,
+        journal: &Journal,
+        now: Time,
+    ) -> Option<Post> {
+        (self.rank_in(journal) == MailboxRank::Later).then_some(())?;
+        let notes = Vec::from_iter(journal.epoch.seats().map(|(_, seat)| {
+            let event = Event::Alone { journal: start(journal.id.0) };
+            Note { phone: seat.phone(), at_ms: now.monotonic_ms, event }
+        }));
+        let waking = self.clone();
+        Some(Box::new(move || _ = waking.note(notes)))
+    }
+
     /// Adds what follows from a statement that may ask something, as if its author had just brought it.
     fn add_asked(
         &self,

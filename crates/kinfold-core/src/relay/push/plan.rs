@@ -336,6 +336,9 @@ impl Plan {
                     look.token_order = counts.then_some(*order);
                 }
                 Event::Member => record.note_member(),
+                Event::Alone { journal } => {
+                    record.take_over(*journal, self.ways.list(), self.dated(*at_ms))
+                }
                 Event::Heard(_) | Event::PassedOn { .. } | Event::Unconfirmed => {}
             }
         }
@@ -461,6 +464,7 @@ impl Note {
             | (Event::Member, Event::Member)
             | (Event::Unconfirmed, Event::Unconfirmed) => true,
             (Event::PassedOn { far: new, .. }, Event::PassedOn { far: old, .. }) => new == old,
+            (Event::Alone { journal: new }, Event::Alone { journal: old }) => new == old,
             _ => self.need().is_some() && self.need() == old.need(),
         }
     }

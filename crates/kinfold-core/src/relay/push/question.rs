@@ -2,7 +2,8 @@
 //!
 //! Separate relays never talk to each other. So both plan the same visible pushes, from the same news,
 //! and count them all. Each sends only its own: the first mailbox shows a question, and the second
-//! shows it again if the phone is still unheard when the bounds allow that.
+//! shows it again if the phone is still unheard when the bounds allow that. If the phone that brings a question finds the first down or
+//! wiped, it says so, and the second takes over.
 
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,17 @@ impl Question {
 
     pub fn is_sent_elsewhere(self) -> bool {
         matches!(self.showing, Showing::FirstElsewhere | Showing::AgainElsewhere)
+    }
+
+    /// Its first showing, as the second mailbox has planned that, if this is in the second's record.
+    pub fn first_elsewhere(self) -> Option<Self> {
+        let is_second = matches!(self.showing, Showing::FirstElsewhere | Showing::AgainHere);
+        is_second.then_some(Self { showing: Showing::FirstElsewhere, ..self })
+    }
+
+    /// As a mailbox has it that can count on no other.
+    pub fn alone(self) -> Self {
+        Self { showing: Showing::Only, ..self }
     }
 
     /// What still waits once this is shown.

@@ -15,6 +15,8 @@ use crate::{PeerKey, PushRefusal, PushToken};
 /// The first byte of a record. One of another version counts as none.
 const VERSION: u8 = 1;
 const DAY_MS: u64 = 24 * 3_600_000;
+/// An older question has most likely been shown, whatever has become of the first mailbox since.
+const TAKE_OVER_MS: u64 = 60_000;
 /// A token goes this long after its phone last sent it. FCM's expire then too.
 const TOKEN_MS: u64 = 270 * DAY_MS;
 /// The same for a phone that has never been a member of a journal here.
@@ -175,6 +177,20 @@ impl Record {
         let is_alone = |it: &Registered| it.token.is_some() && !it.serial.is_shared_under(list);
         question.is_sent_elsewhere()
             && (question.is_repeat() || !self.registered.as_ref().is_some_and(is_alone))
+    }
+
+    /// Has this mailbox show the questions of `journal` that have just come, and that it has left to the other or would.
+    pub fn take_over(&mut self, journal: u64, list: u32, at_ms: u64) {
+        for index in 0..self.wants.len() {
+            let Want { need, noted_ms, .. } = self.wants[index];
+            if let Some(first) = need.question().and_then(Question::first_elsewhere)
+                && (first.journal == journal && at_ms <= noted_ms + TAKE_OVER_MS)
+                && self.leaves_to_other(first, list)
+            {
+                self.sent.retain(|it| it.kind != Kind::Question(first));
+                self.wants[index].need = Need::Question(first.alone());
+            }
+        }
     }
 
     /// Whether it is as `new` would have it.

@@ -38,6 +38,7 @@ fn bound(message: &Message) -> Option<(u8, usize)> {
         Message::Trace(_) => (9, 1),
         Message::Named(_) => (10, 1),
         Message::BypassesWanted { .. } => (11, 1),
+        Message::Alone => (12, 1),
         _ => return None,
     })
 }

@@ -94,7 +94,7 @@ impl Net {
             Message::BypassesWanted { chain, wanted } => {
                 notices.extend(self.on_bypasses_wanted(env, journal, link, (chain, wanted)))
             }
-            Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
+            Message::Stamp(stamp) => self.on_stamp(env, journal, link, stamp)?,
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }

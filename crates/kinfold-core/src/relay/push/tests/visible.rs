@@ -54,6 +54,25 @@ fn the_second_mailbox_shows_a_question_at_once_unless_the_first_has_the_token_to
 }
 
 #[test]
+fn the_second_mailbox_shows_a_new_question_once_if_it_hears_that_it_is_alone() {
+    let cases = [(true, 0, &[0][..]), (true, 20, &[0]), (false, 20, &[0, 8]), (true, 600, &[8])];
+    for (is_shared, second, hours) in cases {
+        let relay = lone();
+        relay.note(0, 0, registers(Serial(1).marked(is_shared).0));
+        relay.note(0, 0, asked(1, 1, 1, MailboxRank::Later));
+        relay.note(0, 0, asked(2, 1, 1, MailboxRank::First));
+        let mut all = relay.pushes(0..second);
+        for second in [second, second + 10] {
+            relay.note(0, second, Event::Alone { journal: 1 });
+            all.extend(relay.pushes(second..second + 10));
+        }
+        all.extend(relay.pushes(second + 20..DAY_S));
+        all.retain(|(_, push)| push.sent.kind.question().is_some_and(|it| it.journal == 1));
+        assert_eq!(Vec::from_iter(all.iter().map(|it| it.0 / HOUR_S)), hours);
+    }
+}
+
+#[test]
 fn a_mailbox_shows_a_question_at_once_whichever_further_relays_its_list_names() {
     let relays = [0, 1, 2, 3].map(|it| crate::Contact { key: PeerKey([it; 32]), address: None });
     for (count, journal) in (2..=4).flat_map(|count| (0..40).map(move |it| (count, phone(it).0))) {
@@ -170,7 +189,7 @@ fn known_issue_a_provider_that_delivers_and_answers_502_gets_a_question_once() {
 
 #[test]
 #[should_panic(expected = "no mailbox has shown it")]
-fn known_issue_a_question_is_shown_at_once_though_the_first_mailbox_is_wiped_or_down() {
+fn known_issue_a_question_is_shown_at_once_though_no_phone_sees_the_first_mailbox_fail() {
     let second = lone();
     second.note(0, 0, registers(Serial(1).marked(true).0));
     second.note(0, 0, asked(1, 1, 1, MailboxRank::Later));
