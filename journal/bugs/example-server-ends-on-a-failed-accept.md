@@ -8,4 +8,4 @@
 
 **Fix.** It prints the error, and tries again after 100 ms.
 
-**Test.** None in the suite, which does not run the example's `main`.
+**Test.** None in the suite, which does not run the example's `main`. By hand, with a limit of 24 files and 40 callers, it printed the error and then answered.
