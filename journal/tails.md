@@ -33,6 +33,7 @@ In all 3,456 cases the phone gets every named fact and nothing that the guardian
 The model found a mistake in the first build. A guardian's own run can leave the named way amid a stretch, and the guardian then skipped the facts beside that tail.
 
 In `tests/node/space/thefts.rs`, whole nodes recover while the mailboxes get a guardian's fill with tails after each wipe. That takes no altered software: a stolen phone saves once more, and its runs are joined as they travel.
+Three of 63 such seeds ended their recovery, and then [failed a guardian's wakes](bugs/overtaken-receipt-blames-a-full-mailbox.md).
 
 A bypass can end with a save that the mailbox lacks. So it goes behind the open removals and the revocations, and only to a mailbox with the same commits (R11). `tests/agreement/leaving.rs` has that step.
 

@@ -22,7 +22,7 @@ A wiped mailbox or a newcomer may get an honest device's logs after all of a thi
 | **The first three that grow by unnamed facts** | A device writes three logs at a time, and can start no other in such a generation. It takes one row. |
 
 **Tests.** `a_thief_who_has_each_log_go_on_differently_at_each_guardian_cannot_block_a_recovery` and `a_bad_relay_that_gives_junk_after_each_named_fact_cannot_block_a_recovery` failed before.
-`a_device_goes_on_saving_where_its_logs_have_come_after_all_of_a_thiefs` pins the adoption.
+`a_device_goes_on_saving_where_its_logs_have_come_after_all_of_a_thiefs` pins the adoption, and `a_recovery_follows_four_thefts_in_a_row_whose_logs_go_on_differently_everywhere` what is left for later generations.
 
 **Cost.** A run in a journal's 33rd or later branch reads a roster or two more. A theft can use a 15th of the free logs at each guardian, where the aim was a 22nd.
 A thief who goes through eleven seats can use up a replica's adoptions. A device whose logs come late there then needs a recovery or `guardians deal`, as it does for any new log.

@@ -187,6 +187,22 @@ fn all_guardians_shares_leave_room_on_a_phone_however_many_orphans_are_in_them()
 }
 
 #[test]
+fn a_recovery_follows_four_thefts_in_a_row_whose_logs_go_on_differently_everywhere() {
+    let mut holders = Holders::new(GUARDIANS + 2);
+    for _ in 0..4 {
+        for _ in 0..3 {
+            for index in 0..holders.replicas.len() {
+                holders.extend_logs(index);
+                while holders.start_log(index, FROM_DEVICE) == Verdict::Stored {}
+            }
+            holders.commit_change(Change::Rotate);
+        }
+        holders.commit_recovery();
+    }
+    holders.recover(Admission::UNLIMITED);
+}
+
+#[test]
 fn a_recovery_follows_eight_thefts_in_a_row_with_no_base_between() {
     let mut holders = Holders::new(GUARDIANS + 2);
     for _ in 0..8 {
@@ -301,6 +317,17 @@ impl Holders {
         verdict
     }
 
+    /// Has each log of the device go on with a fact that no other call gives.
+    fn extend_logs(&mut self, replica: usize) {
+        for tip in self.replicas[replica].journal.tips() {
+            let first = self.first_fact(Vec::new(), Vec::new(), None);
+            let mut run = Run { first: tip.seq + 1, previous: tip.fact, ..first };
+            let head = Head { seq: run.first, fact: run.ids(self.people.id)[0], ..tip };
+            run.signature = self.secret.sign(&head.digest(self.people.id));
+            (tip.log == run.log).then(|| self.replicas[replica].take(&run, FROM_DEVICE));
+        }
+    }
+
     fn base(&mut self, body: Vec<u8>) -> Run {
         let Replica { rows, journal, .. } = &mut self.replicas[0];
         let epoch = journal.epoch.number;
@@ -372,6 +399,12 @@ impl Holders {
             (self.epoch(), SeatKey(self.secret.public()), self.new_secret());
         let seat = Seat { card: epoch.device(proposer).unwrap().seat.card.clone(), ..seat(&next) };
         let change = Change::SeatDevice(seat.clone(), next.sign(&seat.consent(self.people.id)));
+        self.commit_change(change);
+        self.secret = next;
+    }
+
+    fn commit_change(&mut self, change: Change) {
+        let (epoch, proposer) = (self.epoch(), SeatKey(self.secret.public()));
         let proposal =
             Proposal { prior: epoch.state, motion: Motion::Change { proposer, nonce: 0, change } };
         let body = Body::Proposal(Box::new(proposal.clone()));
@@ -379,7 +412,6 @@ impl Holders {
             &Statement::new(proposer, epoch.number, 1, body).sign(self.people.id, &self.secret),
         );
         self.commit(&proposal);
-        self.secret = next;
     }
 
     fn commit_recovery(&mut self) {

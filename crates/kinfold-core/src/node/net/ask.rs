@@ -316,7 +316,11 @@ impl Net {
         (channel.state, channel.answer) = (State::Checking, LastAnswer::Counts);
         let (mut detail, mut named) = (None, Vec::new());
         if !(is_check || (is_new && !channel.is_live())) {
-            named = journal.not_held(&mut env.rows, &channel.effort.named)?;
+            // Named facts come first, and an orphan that is refused would end the answer.
+            named = match may_use_reserve(env, journal) {
+                true => journal.not_held(&mut env.rows, &channel.effort.named)?,
+                false => journal.still_needed(&mut env.rows, &channel.effort.named)?,
+            };
             let is_exact = channel.effort.is_exact || !named.is_empty();
             let shelves = channel.effort.take_next_page();
             let chunks = match std::mem::take(&mut channel.effort.wants_closed) {

@@ -162,6 +162,7 @@ impl Net {
             let mut is_short = has_facts || (has_any && channel.is_unfit() && !is_withheld);
             if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
                 notices.push(Notice::NoRoom(shown.clone()));
+                let slots = Vec::from_iter(slots.into_iter().filter(|it| !asked.is_overtaken(*it)));
                 is_short = done.chain < journal.root.chain
                     || lacking.iter().any(|log| !journal.has_base_for(log.seat))
                     || !self.wait_for_orphans(env, journal, &shown, &slots)?;

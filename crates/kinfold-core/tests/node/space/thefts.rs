@@ -170,12 +170,30 @@ fn a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_
 /// Each seed draws who gets which fill, when mailboxes are wiped, and who is lost or sleeps.
 #[test]
 fn every_recovery_ends_whatever_is_filled_wiped_or_down() {
-    (0..3).for_each(|seed| story(seed, Theft::fill_mailboxes));
+    (0..3).for_each(|seed| _ = story(seed, Theft::fill_mailboxes));
 }
 
 #[test]
 fn every_recovery_ends_though_mailboxes_get_tails_after_each_wipe() {
-    (0..3).for_each(story_with_tails);
+    (0..3).for_each(|seed| _ = story_with_tails(seed));
+}
+
+/// In these, guardians and mailboxes end with different orphans, and with receipts for those.
+#[test]
+fn orphans_that_only_receipts_name_fail_no_wake_and_hold_up_no_photo() {
+    for seed in [58, 37, 14] {
+        let (mut theft, survivors) = story_with_tails(seed);
+        let world = &mut theft.world;
+        world.set_quota(&[NEW], 2 * QUOTA_BYTES);
+        pass_days(world, 0, &[&[NEW], &survivors[..]].concat());
+        let photo = world.put(NEW, "photo", &bytes(1, 100_000));
+        world.frames.clear();
+        world.run_for(10_000);
+        let is_bypass = |(.., frame): &(_, _, Vec<u8>)| tap::describe(frame).contains("bypass ");
+        assert!(!world.frames.iter().any(is_bypass), "{seed}: an orphan went ahead of the photo");
+        let holds = |it: &usize| world.fact_ids(*it).contains(&photo.fact);
+        assert!(survivors.iter().all(holds), "{seed}");
+    }
 }
 
 #[test]
@@ -192,14 +210,15 @@ fn every_recovery_ends_in_many_stories() {
 }
 
 /// After each wipe the mailboxes get the next guardian's fill.
-fn story_with_tails(seed: u8) {
+fn story_with_tails(seed: u8) -> (Theft, Vec<usize>) {
     story(seed, |theft| match theft.filled.len() {
         0 => theft.make_room_for_tails(),
         count => theft.fill_mailboxes_with_tails(usize::from(theft.fills) % count),
-    });
+    })
 }
 
-fn story(seed: u8, fill_mailboxes: fn(&mut Theft)) {
+/// Returns how it ends, and the guardians that are left.
+fn story(seed: u8, fill_mailboxes: fn(&mut Theft)) -> (Theft, Vec<usize>) {
     println!("seed {seed}");
     let rng = &mut Rng::new([seed; 32]);
     let mut theft = match seed % 3 {
@@ -236,6 +255,7 @@ fn story(seed: u8, fill_mailboxes: fn(&mut Theft)) {
     theft.world.cut_after = None;
     theft.set_relays(true);
     theft.finish(recovery, survivors);
+    (theft, survivors.to_vec())
 }
 
 impl Theft {
