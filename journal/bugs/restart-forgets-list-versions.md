@@ -10,4 +10,7 @@
 
 **Later,** relays came to [pass them on](move-forgets-list-versions.md), which a new disk or a new cell needs.
 
+**The case then failed once,** on a busy machine. A relay wrote its lists only as it tended, and so left out one that the next had replaced by then. It now writes each as it takes it.
+The case holds up the tending of all three relays meanwhile, and so fails every time without that.
+
 **Tests.** `a_relay_keeps_the_newest_lists_of_its_operator`, and the case of this name.

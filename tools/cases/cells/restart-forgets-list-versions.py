@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A rolling restart fails no wake, if every relay was given every version of the list."""
 
+import os
 import sys
 
 import links
@@ -33,8 +34,13 @@ links.phones = lambda *homes: each(
 found_family()
 
 # The operator adds an address, and takes it away again. Each list names only this service.
+# Both come between two tendings, since each relay is held up as it reads its file of bans.
+bans = [f"{D}/{name}/service.key.banned" for name in names]
+each(os.mkfifo, bans)
+held = [os.open(it, os.O_WRONLY) for it in bans]
 publish(2, f"{contacts[0]}+127.0.0.1:{free_port()}")
 publish(3, contacts[0])
+each(os.unlink, bans), each(os.close, held)
 for name in [] if CONTROL else names:
     running[name].terminate(), running[name].wait(), start(name), whole()
 

@@ -155,7 +155,7 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
-        service.between.iter().for_each(|it| it.lists.follow(&service.settings.directory));
+        keep_list(service);
         bans::write_copy(&service.options.ban_numbers_path(), mailboxes);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
@@ -190,6 +190,11 @@ impl Admitting {
         self.seen = Some(found);
         Ok(true)
     }
+}
+
+/// Has a relay of a service keep the present list on its disk. It blocks.
+pub(super) fn keep_list(service: &Service) {
+    service.between.iter().for_each(|it| it.lists.follow(&service.settings.directory));
 }
 
 /// Call it as soon as the relay hands out a list, or the phones that follow it find their mailbox off it.

@@ -23,6 +23,7 @@ pub struct KeptLists {
     /// The newest last.
     lists: Mutex<Vec<RelayList>>,
     is_unsaved: AtomicBool,
+    saving: Mutex<()>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -34,7 +35,7 @@ impl KeptLists {
     /// Those in the folder `data`. A file that cannot be read is as good as none.
     pub fn load(data: &Path, operator: Option<PeerKey>) -> Self {
         let (path, lists, is_unsaved) = (data.join(FILE), Mutex::default(), false.into());
-        let kept = Self { path, operator, lists, is_unsaved };
+        let kept = Self { path, operator, lists, is_unsaved, saving: Mutex::default() };
         kept.add(files::read_toml::<Stored>(&kept.path).unwrap_or_default().lists);
         kept
     }
@@ -49,6 +50,7 @@ impl KeptLists {
 
     /// Adds the present one, and saves any that are new. It blocks.
     pub fn follow(&self, directory: &Directory) {
+        let _saving = self.saving.lock();
         let newer = directory.newer_than(self.lists.lock().last().map_or(0, |it| it.version));
         let has_added = self.add(newer.and_then(|(_, it)| postcard::from_bytes(&it).ok()));
         if !(self.is_unsaved.swap(false, SeqCst) || has_added) {

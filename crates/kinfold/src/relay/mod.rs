@@ -228,6 +228,9 @@ async fn follow_list(relay: Weak<Service>, path: PathBuf, operator: PeerKey) {
                     relays = list.relays.len(),
                     "new relay list"
                 );
+                // The next may come before a tending does.
+                let service = relay.clone();
+                relay.waits.spawn(move || admission::keep_list(&service)).await.ok();
             }
             Ok(list) if *relay.settings.directory.relays() == list.relays => {}
             Ok(list) => {
