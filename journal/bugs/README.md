@@ -18,18 +18,24 @@ No difference shows. That load is far below a cell's ceiling, which was not meas
 - A relay writes a few bytes after each sync, and syncs once more each second.
 - A relay of a cell reads 4 MiB a second to find rot.
 - Every frame counts against one budget.
+- A relay that pushes makes one more small commit for each save, and a phone one more sync in a wake that uploads one.
 
 ## Availability and room
 
 | Fix | Cost |
 | --- | --- |
 | No import makes a mailbox current. | Each journal's wakes fail until a quorum of its guardians has woken. Saves go through. |
-| [A share and a proof](../a-share-and-a-proof.md) | One identity can take 37 GiB of a relay, where it took 3.25. Past one share, a recovery needs an upgraded relay with room for a whole fork. |
-| [One rule for values](../one-rule-for-values.md) | A metered device that holds half of a batch answers `busy`. Another device's save is refused past 64 pending renames of its key. |
+| [A share and a proof](../a-share-and-a-proof.md) | One identity can take 37 GiB of a relay, where it took 3.25, and [13 GiB of a guardian](named-orphans-fill-a-guardians-phone.md). Past one share, a recovery needs an upgraded relay with room for a whole fork. |
+| [One rule for values](../one-rule-for-values.md) | A metered device that holds half of a batch answers `busy`. |
 | [Carrying writes over](../carrying-writes-over.md) | Keeping an orphan can need a decision on others first. |
 | Twins notice two machines with one key. | After a crash that closed no connection, a relay waits up to 7 s for its twins. |
+| [A removal lasts](../leaving.md) until it has ended. | Two devices that remove each other get no news until one is gone. |
+| A stolen device attests no wait. | With no relay and one device out of reach, a recovery needs the second yes. |
+| [A slow cell](../a-slow-cell.md) keeps its phones waiting. | A stuck mailbox says `busy` after up to 10 s, where it took 2. A phone that reaches only a relay 1 s from its twins is not served. |
+| The second mailbox shows a question at once. | A question can come twice, and a thief with altered software can double the bounds on visible pushes. |
 | A refused `put_many` saves nothing. | It reopens the phone, which ends its links and uploads. |
 
 ## Formats
 
 A depot has version 4, and a new file, `synced`. Relays greet each other with a [revision](../revisions-between-relays.md). Phones and relays have new hints and a new letter, which earlier releases skip.
+A cell's disk note has [milestones](../milestones.md), so 1f96463d takes a disk that is given back to it for a new one. The copy of the bans has checksums.

@@ -66,3 +66,5 @@ On development builds, with a load of 76 to 224 on 32 cores, the stage passed 13
 - For a phone that is online, "saved again" passes a copy of any key that ever shared a batch with the kept one, whether or not that batch was orphaned.
 
 The second request to recover follows only a refusal that names a guardian change, with a later link to prove it. Any other stall still fails.
+
+The old run is back in CI, beside the new one. The two other points are open.
