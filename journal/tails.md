@@ -60,6 +60,6 @@ Only the first and the last were built.
 ## What it costs
 
 - A recovery past the share waits for one more wake of a guardian that holds the tailed facts, and of the phone that lacks them. It takes another for each 32 MiB of bypasses.
-- Guardians of 0.9.0 give none. Past the share, a recovery that meets a tail waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
+- Guardians of 0.9.0 and of the first release with cells give none. Past the share, a recovery that meets a tail waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
 - A guardian that has lost its data folder, and is past its share again, cannot take back a fact that no other guardian holds and the mailbox has only with a tail. It then needs a new seat, as if the mailbox had been wiped.
 - A mailbox looks up one more row for each question. It keeps up to 33 MiB for each member and nine newcomers, outside the journal's own bound.
