@@ -67,4 +67,5 @@ On development builds, with a load of 76 to 224 on 32 cores, the stage passed 13
 
 The second request to recover follows only a refusal that names a guardian change, with a later link to prove it. Any other stall still fails.
 
-The old run is back in CI, beside the new one. The two other points are open.
+The old run is back in CI, beside the new one. In a calm, a batch now excuses a value only if a fault may have lost that batch, and no longer because its call has failed.
+Outside a calm the rule is as loose as the reader says, and so is the third point.

@@ -43,11 +43,13 @@ class Spares:
 
         if has_shown("a") or ("calm" in view and w.acked and w.acked < view["t0"]):
             return True
-        is_shaken = any(self.record.shaken(n, w.t0, view["t"]) for n in (w.n, view["n"]))
-        if w.call["rc"] != 0 or is_shaken:
+        if any(self.record.shaken(n, w.t0, view["t"]) for n in (w.n, view["n"])):
             return False
+        # If its call has failed, the view has it or it was never saved. Neither spares a value.
+        if "calm" in view:
+            return True
         is_own = w.n == view["n"] and w.t1 < view["t0"]
-        return "calm" in view or view["scope"] == "latest" and (is_own or has_shown("p"))
+        return w.call["rc"] == 0 and view["scope"] == "latest" and (is_own or has_shown("p"))
 
     def allows(self, view: Entry, w: Write, fact: str) -> bool:
         """Whether `view` may show that value, where it does, though `w` has held it."""
