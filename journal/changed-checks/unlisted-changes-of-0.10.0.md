@@ -24,3 +24,5 @@
 | A value that only a pending list names shows for a while. | The page adds that no rule can hide it sooner. | [Yes](../one-rule-for-values.md#the-two-conflicts), with a model. |
 
 One promise says more than its journal. A stolen device is to read no later save unless its own removal or addition commits first. [The journal](../a-removal-lasts.md#what-is-left) has a third way: the remover's own new key wins first, and a replica never had its letter.
+
+Since this reading, `a_wait_runs_beside_two_full_disks…` is a plain test again, with its steps unchanged. The cure is in the relay.

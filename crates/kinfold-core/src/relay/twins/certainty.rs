@@ -171,6 +171,16 @@ impl State {
         }
     }
 
+    /// Goes back to the saved milestones if only they set `note` apart, and says so. No twin has heard of the new ones.
+    fn give_up_milestone(&mut self, note: &Option<Note>) -> bool {
+        let Some((note, saved)) = note.as_ref().zip(self.saved_note.as_ref()) else { return false };
+        let is_all = Note { milestones: saved.milestones, ..note.clone() } == *saved;
+        if is_all {
+            self.disk.milestones = saved.milestones;
+        }
+        is_all
+    }
+
     fn fail_rounds_of(&mut self, id: JournalId) {
         self.rounds.fail(id);
         self.twins.values_mut().for_each(|twin| twin.forget_mailbox(id));
@@ -330,6 +340,9 @@ impl Mailboxes {
         let note = state.disk.note(twins.depot.stint().folder, state.moves.arrived);
         drop(state);
         let saved = twins.depot.set_own_note(note.as_ref().map(encode).as_deref());
+        if saved == Err(crate::DiskError::Full) && twins.state().give_up_milestone(&note) {
+            return Ok(());
+        }
         self.commits.watch(saved.map_err(Into::into))?;
         let (mut state, of) =
             (twins.state(), |note: &Option<Note>| Some(note.as_ref()?.milestones));

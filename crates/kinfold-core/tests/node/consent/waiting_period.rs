@@ -325,10 +325,8 @@ fn a_data_folder_that_is_put_back_hides_no_outage_that_its_guardian_has_met() {
     });
 }
 
-/// The wait is right, but the hosts never stop sending.
 #[test]
-#[should_panic(expected = "the nodes never came to rest")]
-fn known_issue_a_wait_runs_beside_two_full_disks_of_a_cell_only_if_the_owner_can_see_the_request() {
+fn a_wait_runs_beside_two_full_disks_of_a_cell_only_if_the_owner_can_see_the_request() {
     let mut world = crate::cells::unfounded();
     world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
     world.only(&ALONE);
