@@ -6,3 +6,5 @@
 
 **Second reader** (a model): stricter about the exit code, and looser in one thing. Both cases now run `--refill` before the tablet's first wake.
 So they no longer catch a cell that says "caught up" without the save after the import alone, which is the bug that they are named for. To mend them, make the same demand of a wake between the two commands.
+
+**Since this reading,** both cases make that demand of a wake before `--refill` too.

@@ -13,3 +13,9 @@
 - `a_machine_confirms_nothing_once_another_with_its_key_has_become_sure` has more time than its story had, which the table does not say. `is_save_missed` waits 2.1 s between the old machine's return and the save, so a save that is confirmed and missed in that time is no longer caught. Only the expected failure needs that wait. To mend it, play the story without the wait too.
 - The test of the rotten leaf demanded both later rows from the bin. Now one of them may be only a scrap, and just the last is read after the second start. Other tests show that scraps are rebuilt.
 - `a_new_version_costs_no_write` allows the write that the fix needs, and so would miss a version that is written with it. To mend it, have a phone that uploads nothing meet a new version.
+
+**Since this reading,** all three are strict again.
+
+- The story of the two machines is played with and without the wait.
+- After the second start, both later rows must be in the bin itself.
+- The `nor_does_it_cost…` tests have a phone that uploads nothing meet a new version, and allow no write.

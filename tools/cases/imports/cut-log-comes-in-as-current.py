@@ -29,6 +29,8 @@ done = service(*words)
 need(done.returncode in (0, 4), done.stderr)
 if done.returncode == 0 and not CONTROL:
     sys.exit("the import has said nothing of the cut")
+if wake("tablet") == [0] and not has("tablet", "later"):
+    sys.exit("it has caught up without the save after the import alone")
 need(done.returncode == 0 or service(*words, "--refill").returncode == 0, "the import ends")
 if wake("tablet") == [0] and not has("tablet", "later"):
     sys.exit("it has caught up without the save")

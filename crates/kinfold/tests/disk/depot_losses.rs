@@ -177,7 +177,9 @@ fn a_rotten_leaf_of_a_cells_mailbox_costs_only_its_rows_though_a_start_meets_it_
     drop(depot);
     let (depot, _) = start(dir.path()).unwrap();
     assert_eq!(depot.take_losses(), Losses::default());
-    assert_eq!(depot.open(bin).unwrap().get(&runs[2].0), Ok(Some(runs[2].1.clone())));
+    for (key, value) in &runs[1..] {
+        assert!(depot.open(bin).unwrap().get(key).unwrap().as_ref() == Some(value), "{key:?}");
+    }
 }
 
 #[test]

@@ -240,6 +240,45 @@ fn a_new_version_costs_no_write() {
     assert_eq!(world.counters(OWNER).store_commits, before + 1);
 }
 
+#[test]
+fn nor_does_it_cost_a_phone_that_uploads_nothing_any() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "note", b"new");
+    world.set_online(RELAY, false);
+    // It has the settled save from the other relay.
+    for phone in [OWNER, 2, 3, 4, 5, 6, OWNER, SECOND] {
+        sync(&mut world, phone);
+        world.only(&[]);
+    }
+    world.set_online(RELAY, true);
+    let before = world.peers[RELAY].disk.snapshot();
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert!(before.rows().ne(world.peers[RELAY].disk.snapshot().rows()), "it has a new version");
+    world.only(&[]);
+    let before = world.counters(SECOND).store_commits;
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.counters(SECOND).store_commits, before);
+}
+
+#[test]
+fn nor_does_it_cost_a_guardian_that_uploads_nothing_any() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "note", b"new");
+    world.set_online(RELAY, false);
+    [OWNER, GUARDIANS[0]].into_iter().for_each(|phone| _ = sync(&mut world, phone));
+    world.only(&[]);
+    world.set_online(RELAY, true);
+    let before = world.peers[RELAY].disk.snapshot();
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert!(before.rows().ne(world.peers[RELAY].disk.snapshot().rows()), "it has a new version");
+    world.only(&[]);
+    let before = world.counters(GUARDIANS[0]).store_commits;
+    assert_eq!(sync(&mut world, GUARDIANS[0]), []);
+    assert_eq!(world.counters(GUARDIANS[0]).store_commits, before);
+}
+
 /// A stolen device that brings false stamps, or a bad relay, can do the same and no more.
 #[test]
 fn a_recovery_ends_though_its_mailbox_is_lost_anew_before_each_wake() {

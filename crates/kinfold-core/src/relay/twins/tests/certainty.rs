@@ -74,10 +74,15 @@ fn swap(trio: &mut Trio, other: &mut Option<RelayNode>, twin: Site) {
 }
 
 /// Whether B confirms a save with the `other` machine, and C answers without it with the one that is in use.
-fn is_save_missed(trio: &mut Trio, mut other: Option<RelayNode>, people: &People) -> bool {
+fn is_save_missed(
+    trio: &mut Trio,
+    mut other: Option<RelayNode>,
+    people: &People,
+    wait_ms: u64,
+) -> bool {
     let (goods, head) = save(people, 0, None, 1);
     swap(trio, &mut other, B);
-    trio.run(OUT_MS);
+    (wait_ms > 0).then(|| trio.run(wait_ms));
     let is_confirmed = trio.upload(B, people, [goods]);
     swap(trio, &mut other, C);
     let phone = trio.fetch(C, people);
@@ -88,7 +93,7 @@ fn is_save_missed(trio: &mut Trio, mut other: Option<RelayNode>, people: &People
 /// No twin meets both at once, and the first is still sure when it returns.
 #[test]
 fn a_machine_confirms_nothing_once_another_with_its_key_has_become_sure() {
-    for is_copy in [false, true] {
+    for (is_copy, wait_ms) in [(false, 0), (true, 0), (false, OUT_MS), (true, OUT_MS)] {
         let people = People::new(1);
         let mut trio = Trio::with(&people);
         trio.isolate(A);
@@ -98,7 +103,7 @@ fn a_machine_confirms_nothing_once_another_with_its_key_has_become_sure() {
         trio.start(A);
         trio.run(OUT_MS);
         assert_eq!(trio.certainties(), [Sure; 3]);
-        assert!(!is_save_missed(&mut trio, first, &people));
+        assert!(!is_save_missed(&mut trio, first, &people, wait_ms));
     }
 }
 
@@ -109,7 +114,7 @@ fn known_issue_a_save_is_missed_though_two_machines_with_one_key_each_reach_one_
     let people = People::new(1);
     let mut trio = Trio::with(&people);
     let second = Some(trio.open(A, &MemoryDisk::default()));
-    assert!(!is_save_missed(&mut trio, second, &people), "C has answered without it");
+    assert!(!is_save_missed(&mut trio, second, &people, OUT_MS), "C has answered without it");
 }
 
 #[test]
