@@ -27,12 +27,14 @@ With four runs in the head, each single flipped bit of the log now costs one run
 **Another** was that a garbled run could simply stay in its tail. In 63 faults on the real programs (flipped bits, zeroed sectors, cut and deleted files) every read was right, but a relay came to hold up to twice what its twins did.
 A scrap now goes once its signature fails. That it is refused is not enough, since a sound run may lack bodies by a commit that is still to come.
 
+**A third** was that all of a run is signed. [The places of its bodies are not](bugs/salvage-keeps-garbled-place.md), so a scrap with any waits until the bucket has shown them to be sound.
+
 ## What is still lost
 
 - The damaged bytes: a run, and whatever follows from it or from a commit that nobody else has.
 - A piece that cleaning meets first. It leaves a stump, with no bytes to search.
 - Scraps past 4 MiB, and the mailboxes in a damaged frame of the index.
 - The facts of a mailbox that has lost its slip, if a twin's says that it has ever started afresh.
-- All of the mailbox if its disk is full, since a salvage writes (`known_issue_a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full`).
+- All of the mailbox if its disk has [under 5 MiB free](bugs/salvage-on-full-disk-reopens-for-ever.md), since a salvage writes (`known_issue_a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full`).
 
 If a removal is lost and later facts are sound, a doubted answer can show those to the removed device, as long as no twin in reach has the removal.

@@ -343,6 +343,8 @@ pub const HAD_HEADS_MAX: usize = 16;
 pub(crate) const TAILS_MAX: u64 = 64;
 /// What a relay of a cell takes from the damaged parts of one mailbox. Its twins or guardians must bring the rest.
 pub const SCRAP_BYTES_MAX: usize = 4 << 20;
+/// What its disk must have free for that, and for each step that takes facts back.
+pub(crate) const SALVAGE_ROOM_BYTES: u64 = SCRAP_BYTES_MAX as u64 + (1 << 20);
 /// The unproven heads that a mailbox keeps apart. A further one counts as missed.
 pub(crate) const UNPROVEN_HEADS_MAX: usize = 64;
 /// The phones whose last stamps a mailbox keeps. It says nothing of further ones.

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Admission, Journal, Segment, Verdict};
+use super::{Admission, Away, Journal, ObjectName, Segment, Verdict};
 use crate::chain::Beginning;
+use crate::fact::{FactBody, Run};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Statement};
 use crate::{Head, JournalId, LogId, Result};
@@ -147,6 +148,8 @@ impl Journal {
                 while work.is_left()
                     && let Some((key, Segment { run, .. })) = rows.scan(from, to, 1)?.pop()
                     && run.is_well_formed()
+                    // No signature covers the places of a scrap's bodies.
+                    && (run.is_whole() || key != from.clone().number(0))
                     && let (ids, bytes) = (run.ids(self.id), run.weight_bytes())
                     && let Some(&fact) = ids.last()
                     && let last = (Head { log: run.log, seq: run.last(), fact })
@@ -169,15 +172,47 @@ impl Journal {
         RowKey::new(number, Table::Segment).index(branch).number(0)
     }
 
-    /// Deletes those under prefix `old` that their device has not signed.
-    pub fn drop_garbled_scraps(&self, rows: &mut Rows, old: u64) -> Result<()> {
-        for (branch, _) in Self::branches_under(rows, old)? {
+    /// Those in its tails.
+    fn scraps(&self, rows: &mut Rows) -> Result<Vec<(RowKey, Segment)>> {
+        let mut scraps = Vec::new();
+        for tail in self.tails() {
+            for (branch, _) in Self::branches_under(rows, tail)? {
+                scraps.extend(rows.get(&branch.clone().number(0))?.map(|scrap| (branch, scrap)));
+            }
+        }
+        Ok(scraps)
+    }
+
+    /// The objects that they name.
+    pub fn objects_of_scraps(&self, rows: &mut Rows) -> Result<Vec<ObjectName>> {
+        let object = |run: &Run| Some(run.bodies.iter().find_map(FactBody::away)?.object);
+        Ok(self.scraps(rows)?.iter().filter_map(|(_, scrap)| object(&scrap.run)).collect())
+    }
+
+    /// Makes ordinary rows of those whose places are all sound. Says whether there were any.
+    pub fn trust_scraps(&self, rows: &mut Rows, is_sound: impl Fn(&Away) -> bool) -> Result<bool> {
+        let mut is_any = false;
+        for (branch, scrap) in self.scraps(rows)? {
+            let run = &scrap.run;
+            if !run.is_whole() && run.bodies.iter().filter_map(FactBody::away).all(&is_sound) {
+                let key = branch.clone().number(0);
+                rows.delete_range(&key, &key.clone().next())?;
+                rows.put(&branch.number(run.last()), &scrap)?;
+                is_any = true;
+            }
+        }
+        Ok(is_any)
+    }
+
+    /// Deletes those that their device has not signed, and those whose facts it holds.
+    pub fn drop_useless_scraps(&self, rows: &mut Rows) -> Result<()> {
+        for (branch, Segment { run, .. }) in self.scraps(rows)? {
             let key = branch.number(0);
-            if let Some(Segment { run, .. }) = rows.get(&key)?
-                && let Some(tenure) = self.tenure(rows, run.log.seat)?
+            if let Some(tenure) = self.tenure(rows, run.log.seat)?
                 && let Some(&fact) = run.ids(self.id).last()
                 && let last = (Head { log: run.log, seq: run.last(), fact })
-                && !run.signature.verify(&tenure.key.0, &last.digest(self.id))
+                && (self.find(rows, &last)?.is_some()
+                    || !run.signature.verify(&tenure.key.0, &last.digest(self.id)))
             {
                 rows.delete_range(&key, &key.clone().next())?;
             }

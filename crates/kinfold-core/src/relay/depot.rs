@@ -178,6 +178,11 @@ pub trait Depot: Send + Sync {
         self.room_bytes() == 0
     }
 
+    /// What its disk has free at this moment, with the room for twins. A row that is written anew takes some too.
+    fn free_bytes(&self) -> u64 {
+        self.room_bytes()
+    }
+
     /// If it is short, lets other files have the room that it keeps for forgetting bins.
     fn spend_reserve(&self) -> Result<(), DiskError> {
         Ok(())

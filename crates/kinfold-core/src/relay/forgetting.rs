@@ -192,6 +192,15 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
 /// Takes back as much of the tails as follows from what is held. Says whether that was anything.
 /// The rest stays for as long as there is room, since a member may yet bring what it follows from.
 pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<bool> {
+    take_back_tail_while(journal, rows, &|| true)
+}
+
+/// The same for as long as the disk `has_room` for another step, which writes its rows anew.
+pub(super) fn take_back_tail_while(
+    journal: &mut Journal,
+    rows: &mut Rows,
+    has_room: &dyn Fn() -> bool,
+) -> Result<bool> {
     let last = journal.tails().last().filter(|_| journal.root.chain > 0);
     let (Some(last), before) = (last, journal.digest()) else {
         return Ok(false);
@@ -199,9 +208,13 @@ pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<b
     let mut count = None;
     while count.replace(journal.fact_count()) != count {
         let aside = objects::still_aside(journal, rows)?;
-        journal.tails().rev().try_for_each(|tail| take_back_runs(journal, rows, tail, &aside))?;
+        for tail in journal.tails().rev() {
+            if !take_back_runs((journal, rows), tail, &aside, has_room)? {
+                return Ok(journal.digest() != before);
+            }
+        }
     }
-    journal.tails().try_for_each(|tail| journal.drop_garbled_scraps(rows, tail))?;
+    journal.drop_useless_scraps(rows)?;
     let is_empty = first_waiting(journal, rows)? > last;
     if is_empty || still_forgotten(journal, rows)?.is_empty() {
         for tail in journal.tails() {
@@ -215,16 +228,23 @@ pub(super) fn take_back_tail(journal: &mut Journal, rows: &mut Rows) -> Result<b
     Ok(journal.digest() != before)
 }
 
-fn take_back_runs(journal: &mut Journal, rows: &mut Rows, tail: u64, aside: &[Head]) -> Result<()> {
-    loop {
+/// Says whether there was room for all.
+fn take_back_runs(
+    (journal, rows): (&mut Journal, &mut Rows),
+    tail: u64,
+    aside: &[Head],
+    has_room: &dyn Fn() -> bool,
+) -> Result<bool> {
+    while has_room() {
         let mut work = Work { bytes: STEP_BYTES, ..Work::UNLIMITED };
         journal.take_runs_before(rows, tail, aside, &mut work)?;
         journal.news.clear();
         if work.is_left() {
-            return Ok(());
+            return Ok(true);
         }
         journal.commit_step(rows)?;
     }
+    Ok(false)
 }
 
 /// The facts that are settled here or on a guardian, and those that a quorum of guardians have said that they hold, now or before

@@ -668,7 +668,7 @@ impl Mailbox {
             self.have_all_compare();
         }
         if taken.has_stored_facts || journal.root.chain > chain {
-            self.take_back_tail((journal, rows), now)?;
+            self.take_back_tail((journal, rows), relay, now)?;
         }
         Ok(())
     }

@@ -9,6 +9,11 @@ impl Mailboxes {
         self.depot.is_full()
     }
 
+    /// Whether the disk can take a damaged mailbox's scraps, or another step of writing its facts anew.
+    pub(super) fn has_room_to_salvage(&self) -> bool {
+        self.is_alone() || self.depot.free_bytes() >= crate::limits::SALVAGE_ROOM_BYTES
+    }
+
     /// Gives up the room that a nearly full disk keeps for freeing more, for a file that cannot wait.
     pub fn spend_reserve(&self) -> crate::Result<()> {
         Ok(self.depot.spend_reserve()?)

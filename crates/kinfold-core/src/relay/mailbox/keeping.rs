@@ -187,7 +187,7 @@ impl Mailbox {
         self.twinning.life += 1;
         self.have_all_compare();
         self.look(relay, now, |it, Replica { journal, rows, .. }| {
-            it.take_back_tail((journal, rows), now)
+            it.take_back_tail((journal, rows), relay, now)
         })?;
         self.save_or_forget(relay, now)
     }

@@ -2,7 +2,8 @@
 //!
 //! It may have the last copy of a confirmed save. So the journal starts empty, with all that is left as its
 //! [tails](Journal::tails). Each row there is checked as a peer's would be, and comes back once the mailbox holds what it
-//! follows from. The mailbox counts as damaged all the same.
+//! follows from. No signature covers a body's place, so a scrap with any also waits for a haul to read them. The mailbox
+//! counts as damaged all the same.
 
 use std::ops::Range;
 
@@ -21,7 +22,7 @@ impl Mailbox {
     /// Drops a mailbox that has lost rows, or in a cell only those. Its twins then refill it.
     pub fn forget_damaged(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
         relay.note_damage(self.id)?;
-        if relay.is_alone() || relay.is_disk_full() {
+        if relay.is_alone() || !relay.has_room_to_salvage() {
             return self.forget(relay, now);
         }
         match relay.commits.watch(self.salvage(relay, now)) {
@@ -34,9 +35,10 @@ impl Mailbox {
     pub(super) fn take_back_tail(
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
+        relay: &Mailboxes,
         now: Time,
     ) -> Result<()> {
-        if forgetting::take_back_tail(journal, rows)? {
+        if forgetting::take_back_tail_while(journal, rows, &|| relay.has_room_to_salvage())? {
             self.await_commit();
             self.tell_all(now);
         }
@@ -47,6 +49,7 @@ impl Mailbox {
         self.unload(relay);
         rebuild(self.id, relay.depot.salvage(Bin::Mailbox(self.id))?)?;
         self.twinning.forget_goods();
+        relay.objects.note_salvaged(self.id);
         self.with(relay, |mailbox, Replica { journal, .. }| {
             journal.dirty = true;
             mailbox.tell_all(now);

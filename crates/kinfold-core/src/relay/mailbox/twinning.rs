@@ -371,7 +371,7 @@ impl Mailbox {
         let chain = before.chain;
         self.follow_news((journal, rows), before, (relay, None), now)?;
         if taken.has_stored_facts || journal.root.chain > chain {
-            self.take_back_tail((journal, rows), now)?;
+            self.take_back_tail((journal, rows), relay, now)?;
         }
         Ok(match taken.has_missed {
             _ if is_short => Fate::Dropped,

@@ -224,11 +224,14 @@ impl Haul<'_> {
     }
 
     fn take_back(&self) -> Result<(), Halt> {
-        for name in self.look(|_, rows, _| unheld::awaited(rows))? {
+        let has_room = || self.relay.has_room_to_salvage();
+        for name in self.look(|journal, rows, _| unheld::awaited(journal, rows))? {
             let bytes = read_whole(self.bucket, self.id, name).unwrap_or_default();
             if !bytes.is_empty()
-                && self
-                    .commit(|journal, rows| unheld::take_back((journal, rows), (name, &bytes)))?
+                && has_room()
+                && self.commit(|journal, rows| {
+                    unheld::take_back((journal, rows), (name, &bytes), &has_room)
+                })?
             {
                 self.relay.have_compared(self.id);
             }

@@ -172,6 +172,11 @@ impl Objects {
         }
     }
 
+    /// Has a haul check the places in its scraps.
+    pub fn note_salvaged(&self, id: JournalId) {
+        self.plan(id, |_| {});
+    }
+
     /// Call it after any work on a mailbox, which had the bulk `before`.
     pub fn note_work(&self, before: Bulk, journal: &Journal) {
         if let Some(chunk_bytes) = Bulk::of(journal).needs_haul_since(before) {

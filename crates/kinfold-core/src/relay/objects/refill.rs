@@ -47,7 +47,7 @@ impl Refill {
         ask: &Ask,
     ) -> Result<()> {
         // A haul looks whether they are back.
-        if !journal.tails().is_empty() && !unheld::awaited(rows)?.is_empty() {
+        if !journal.tails().is_empty() && !unheld::awaited(journal, rows)?.is_empty() {
             caller.relay.objects.plan(journal.id, |_| {});
         }
         let wanted = wanted(rows)?;

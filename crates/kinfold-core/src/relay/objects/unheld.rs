@@ -88,14 +88,17 @@ pub(in crate::relay) fn set_aside_from(
 pub(super) fn take_back(
     (journal, rows): (&mut Journal, &mut Rows),
     (object, bytes): (ObjectName, &[u8]),
+    has_room: &dyn Fn() -> bool,
 ) -> Result<bool> {
     let is_back = |body: &Away| body.object == object && body.find_in(bytes, 0).is_some();
-    Ok(retain(rows, |(_, body)| !is_back(body))? && forgetting::take_back_tail(journal, rows)?)
+    let is_any = retain(rows, |(_, body)| !is_back(body))? | journal.trust_scraps(rows, is_back)?;
+    Ok(is_any && forgetting::take_back_tail_while(journal, rows, has_room)?)
 }
 
-/// The objects for which any run is set aside.
-pub(super) fn awaited(rows: &mut Rows) -> Result<BTreeSet<ObjectName>> {
-    Ok(aside(rows)?.iter().map(|(_, body)| body.object).collect())
+/// The objects for which any run is set aside, or a scrap waits.
+pub(super) fn awaited(journal: &Journal, rows: &mut Rows) -> Result<BTreeSet<ObjectName>> {
+    let of_scraps = journal.objects_of_scraps(rows)?;
+    Ok(aside(rows)?.iter().map(|(_, body)| body.object).chain(of_scraps).collect())
 }
 
 /// The last facts of the runs that are set aside, and that no member has given again.

@@ -229,6 +229,11 @@ impl Depot for FileDepot {
         if self.is_full() { 0 } else { self.headroom.bytes_left(self.held_bytes()) }
     }
 
+    fn free_bytes(&self) -> u64 {
+        let folder = self.shared.log.folder.path();
+        if self.is_full() { 0 } else { crate::folder::free_bytes(folder).unwrap_or(u64::MAX) }
+    }
+
     fn spend_reserve(&self) -> Result<(), DiskError> {
         let log = &self.shared.log;
         self.headroom.look(log.folder.path(), self.held_bytes());

@@ -1,11 +1,13 @@
 //! Damage is mended from twins, whatever else goes on.
 
 use super::certainty::OUT_MS;
+use super::objects::{HAUL_MS, with_bucket};
 use super::*;
-use crate::journal::Journal;
+use crate::ids::{decode, encode};
+use crate::journal::{Away, Journal, Segment};
 use crate::layout::{Move, Partition, Partitions, Stage};
 use crate::relay::mailbox::{Replica, rebuild};
-use crate::relay::{BanOrder, Bin, Remains, forgetting};
+use crate::relay::{BanOrder, Bin, Depot, Remains, forgetting};
 use crate::rows::{RowKey, Rows, Table};
 
 impl Trio {
@@ -205,6 +207,69 @@ fn a_garbled_scrap_costs_only_itself_and_what_follows_from_it() {
         left += journal.tails().count();
     }
     assert!(left <= 1, "only one that names an unknown device may stay, but {left} have");
+}
+
+/// Rebuilds the mailbox in `site` from nothing but scraps, in which `garble` has changed the last place of each run.
+fn leave_scraps(trio: &mut Trio, site: Site, people: &People, garble: fn(&mut Away)) {
+    trio.kill(site);
+    let (bin, disk) = (Bin::Mailbox(people.id), &trio.disks[site.index()]);
+    let depot = StoreDepot::new(disk.store()).unwrap();
+    let mut scraps = depot.open(bin).unwrap().scan(&[], &[u8::MAX], 999).unwrap();
+    scraps.retain(|(key, _)| bin.is_signed(key));
+    for (_, row) in scraps.iter_mut().filter(|(key, _)| bin.log_of(key).is_some()) {
+        let mut segment: Segment = decode(row).unwrap();
+        let Some(FactBody::Away(place)) = segment.run.bodies.last_mut() else {
+            panic!("not hauled")
+        };
+        garble(place);
+        *row = encode(&segment);
+    }
+    depot.forget(bin).unwrap();
+    rebuild(people.id, Remains { rows: depot.open(bin).unwrap(), scraps }).unwrap();
+    depot.sync().unwrap();
+    drop(depot);
+    trio.start(site);
+    trio.fail_read(site, people);
+}
+
+#[test]
+fn a_scraps_places_count_only_once_the_bucket_has_shown_them_to_be_sound() {
+    let garblers = [
+        (&[A][..], (|place| place.at += 1) as fn(&mut Away)),
+        (&[A], |place| place.bytes -= 1),
+        (&[A], |place| place.object[0] ^= 1),
+        (&Site::ALL, |_| ()),
+    ];
+    for (case, (sites, garble)) in garblers.into_iter().enumerate() {
+        let people = People::new(1);
+        let ((mut trio, bucket), (goods, head)) = (with_bucket(&people), chunks(&people, 20));
+        trio.give(B, &people, goods);
+        trio.run(HAUL_MS);
+        let objects = bucket.state().objects.clone();
+        sites.iter().for_each(|site| leave_scraps(&mut trio, *site, &people, garble));
+        trio.run(HAUL_MS);
+        let phone = trio.fetch(A, &people);
+        assert!(trio.was_shown(phone, &people, head), "{case}");
+        let (now, relay) = (trio.now(), trio.relay(A).mailboxes());
+        let tails = relay.look_into(people.id, now, |_, it| Ok(it.journal.tails().count()));
+        assert_eq!(tails, Ok(Some(0)), "{case}");
+        assert!(bucket.state().objects == objects, "{case}");
+    }
+}
+
+#[test]
+fn what_was_salvaged_waits_while_there_is_no_room_to_write_it_anew() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    trio.isolate(A);
+    trio.fail_read(A, &people);
+    for is_full in [true, false] {
+        trio.full[0].store(is_full, SeqCst);
+        let (now, relay) = (trio.now(), trio.relay(A).mailboxes());
+        relay.locked(people.id, |mailbox| mailbox.read_again(relay, now)).unwrap();
+        let tips = relay.look_into(people.id, now, |_, it| Ok(it.journal.tips().len()));
+        assert_eq!(tips, Ok(Some(usize::from(!is_full))));
+    }
 }
 
 /// A salvage writes, and takes room twice for a while.
