@@ -129,7 +129,7 @@ pub(crate) enum Table {
     KeysChecked = 52,
     /// On a device: the mark that its index has all that it has ever shown.
     IndexShown = 53,
-    /// On a device: the releases that had yet to settle when a write tore its view.
+    /// On a device: the releases that had yet to settle when a write tore its view, and the writes that tore a key.
     Torn = 54,
     /// On a device: how often `changes` has had an app read, and in which sittings.
     Listings = 55,

@@ -3,6 +3,7 @@
 use super::Node;
 use super::env::standing::Standing;
 use super::owner::values::index::check_key;
+use super::owner::values::torn::Extent;
 use super::seats::holds_data;
 use crate::journal::{Ancestry, Journal};
 use crate::{
@@ -19,7 +20,8 @@ impl Node {
         count: usize,
     ) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
-        self.reading(|node, journal| {
+        self.reading_to(Extent::Keys, |node, journal| {
+            node.owner().check_not_torn(journal, key)?;
             let newest = node.owner().newest(journal, key)?;
             node.owner().history(journal, key, newest, after, count)
         })
@@ -28,7 +30,8 @@ impl Node {
     /// The values of `key`, the preferred one first. Empty if it has none.
     pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
-        self.reading_in(scope, Some(key), |node, journal, scope| {
+        self.reading_in(scope, Extent::Keys, Some(key), |node, journal, scope| {
+            node.owner().check_not_torn(journal, key)?;
             let newest = node.owner().newest(journal, key)?;
             node.owner().reduce(journal, key, newest, scope, usize::MAX)
         })
@@ -44,7 +47,7 @@ impl Node {
         scope: Scope,
     ) -> Result<Vec<Entry>> {
         check_prefix(context, prefix)?;
-        self.reading_in(scope, None, |node, journal, scope| {
+        self.reading_in(scope, Extent::Keys, None, |node, journal, scope| {
             node.owner().entries(journal, context, prefix, after, count, scope)
         })
     }
@@ -60,7 +63,7 @@ impl Node {
         scope: Scope,
     ) -> Result<(Vec<Entry>, Option<String>)> {
         check_prefix(&prefix.context, &prefix.name)?;
-        self.reading_in(scope, None, |node, journal, scope| {
+        self.reading_in(scope, Extent::All, None, |node, journal, scope| {
             node.owner().pending_page(journal, prefix, after, count.max(1), scope)
         })
     }
@@ -78,21 +81,21 @@ impl Node {
 
     /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
     pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
-        self.reading_in(scope, None, |node, journal, scope| {
+        self.reading_in(scope, Extent::All, None, |node, journal, scope| {
             node.owner().contexts_in(journal, scope)
         })
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
     pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
-        self.reading_in(Scope::Restored, None, |node, journal, _| {
+        self.reading_in(Scope::Restored, Extent::Keys, None, |node, journal, _| {
             node.owner().chunk(journal, &version.save, index)
         })
     }
 
     /// A whole value.
     pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
-        self.reading_in(Scope::Restored, None, |node, journal, _| {
+        self.reading_in(Scope::Restored, Extent::Keys, None, |node, journal, _| {
             node.owner().value(journal, version)
         })
     }
@@ -165,7 +168,16 @@ impl Node {
         &mut self,
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
-        self.inspecting(|node, journal| {
+        self.reading_to(Extent::All, read)
+    }
+
+    fn reading_to<T>(
+        &mut self,
+        extent: Extent,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.with(self.env.own()?, |node, journal| {
+            node.owner().check_readable_to(journal, extent)?;
             if !node.env.is_disk_full() {
                 node.env.note_use(journal)?;
             }
@@ -178,6 +190,7 @@ impl Node {
     fn reading_in<T>(
         &mut self,
         scope: Scope,
+        extent: Extent,
         key: Option<&Key>,
         read: impl FnOnce(&mut Self, &mut Journal, Scope) -> Result<T>,
     ) -> Result<T> {
@@ -187,7 +200,7 @@ impl Node {
             && self.with(id, |node, journal| node.owner().review_whole(journal))?;
         match is_early && is_whole {
             true => self.with(id, |node, journal| read(node, journal, scope)),
-            false => self.reading(|node, journal| {
+            false => self.reading_to(extent, |node, journal| {
                 if scope == Scope::Settled {
                     node.owner().check_settled_is_whole(journal, key)?;
                 }

@@ -287,6 +287,18 @@ fn a_new_seat_repeats_more_renames_of_one_name_than_a_run_holds() {
 }
 
 #[test]
+#[should_panic(expected = "the renames stay orphans")]
+fn known_issue_a_new_seat_repeats_600_renames_that_each_take_the_name_that_the_last_has_freed() {
+    let mut world = seated_while_away();
+    rename(&mut world, "film", "wedding", &film());
+    let name = |n: usize| if n == 0 { "film".into() } else { n.to_string() };
+    (1..=600).for_each(|n| _ = world.put(SECOND, &name(n), b"page"));
+    (1..=600).for_each(|n| rename(&mut world, &name(n), &name(n - 1), b"page"));
+    meet(&mut world);
+    assert!(orphans(&mut world).is_empty(), "the renames stay orphans");
+}
+
+#[test]
 fn keeping_the_old_name_of_a_film_keeps_its_new_one() {
     let only_renamed: Story = |world| rename(world, "film", "wedding", &film());
     let [reuse, swap, _, at_once, _] = stories();

@@ -272,18 +272,31 @@ fn with_riders(value: &[u8]) -> World {
     world
 }
 
-#[test]
-fn a_delete_of_many_settled_versions_ends_them_all_and_brings_no_film_over_a_metered_link() {
+/// The owner saves a film and 45 large versions, and deletes those under that `quota`. The metered tablet gets the delete.
+fn with_many_deleted_versions(quota: Option<u64>) -> World {
     let mut world = with_a_shared(&large("first"));
     set_guardians_metered(&mut world, false);
     world.put(OWNER, "film", &large("film"));
     (0..45).for_each(|_| _ = world.put(OWNER, "old", &large("later")));
     with_guardians(&mut world, &[OWNER]);
+    quota.into_iter().for_each(|it| world.set_quota(&[OWNER], it));
     world.call(OWNER, |node| node.delete(&"old".into())).unwrap();
     set_metered(&mut world, TABLET, true);
     with_guardians(&mut world, &[OWNER, TABLET]);
     assert_eq!(settled(&mut world, TABLET), NONE);
-    assert!(world.settled(TABLET, "film").is_empty());
+    assert!(world.settled(TABLET, "film").is_empty(), "the film has come");
+    world
+}
+
+#[test]
+#[should_panic(expected = "the film has come")]
+fn known_issue_a_delete_brings_no_film_over_a_metered_link_though_the_journal_is_nearly_full() {
+    with_many_deleted_versions(Some(3_800_000));
+}
+
+#[test]
+fn a_delete_of_many_settled_versions_ends_them_all_and_brings_no_film_over_a_metered_link() {
+    let mut world = with_many_deleted_versions(None);
     world.put(TABLET, "old", b"note");
     with_guardians(&mut world, &[OWNER, TABLET]);
     compact_alone(&mut world, OWNER);
@@ -464,11 +477,21 @@ fn assert_photo_keeps_a_name(world: &mut World) {
     }
 }
 
-/// The sleeping laptop answers that it is catching up, until it has an unmetered link.
+/// The sleeping laptop refuses each read that would show the old name, until it has an unmetered link.
 fn assert_sleeper_waits(world: &mut World) {
     set_metered(world, LAPTOP, true);
     with_guardians(world, &[LAPTOP]);
-    assert_eq!(world.get(LAPTOP, "new", Scope::Settled), Err(Error::Busy(Busy::CatchingUp)));
+    world.restart(LAPTOP);
+    let (old, busy) = (Key::from("old"), Some(Error::Busy(Busy::CatchingUp)));
+    for scope in [Scope::Latest, Scope::Settled, Scope::History] {
+        assert_eq!(world.get(LAPTOP, "old", scope).err(), busy);
+        assert_eq!(
+            world.call(LAPTOP, |node| node.list(&old.context, "", None, 9, scope)).err(),
+            busy
+        );
+    }
+    assert_eq!(world.call(LAPTOP, |node| node.history(&old, None, 9)).err(), busy);
+    assert_eq!(world.call(LAPTOP, |node| node.changes(None, 9)).err(), busy);
     set_metered(world, LAPTOP, false);
     with_guardians(world, &[LAPTOP]);
     assert_eq!(world.settled(LAPTOP, "new").len(), 1);
@@ -536,6 +559,44 @@ fn a_metered_sleeper_shows_the_edits_of_a_note_that_was_never_renamed() {
     set_metered(&mut world, LAPTOP, true);
     with_guardians(&mut world, &[LAPTOP]);
     assert_eq!(settled(&mut world, LAPTOP), ["last"]);
+}
+
+/// While the metered laptop slept, an earlier release has made that many `edits`, and a compaction has run.
+fn with_earlier_edits(edits: usize) -> World {
+    let mut world = family();
+    world.put(OWNER, "contacts", b"bob");
+    world.put(OWNER, "old", b"first");
+    with_guardians(&mut world, &DEVICES);
+    for _ in 0..edits {
+        world.call(OWNER, |node| liar::earlier::put(node, &"old".into(), b"note")).unwrap();
+    }
+    world.put(OWNER, "film", &large("film"));
+    compact_alone(&mut world, OWNER);
+    set_metered(&mut world, LAPTOP, true);
+    with_guardians(&mut world, &[LAPTOP]);
+    world
+}
+
+#[test]
+fn a_metered_sleeper_shows_an_earlier_releases_edit_if_nothing_before_it_was_dropped() {
+    let mut world = with_earlier_edits(1);
+    assert_eq!(settled(&mut world, LAPTOP), ["note"]);
+    world.call(LAPTOP, |node| node.changes(None, 9)).unwrap();
+}
+
+#[test]
+fn a_metered_sleeper_reads_other_keys_while_one_may_have_lost_a_rename() {
+    let (mut world, context) = (with_earlier_edits(3), Key::from("old").context);
+    assert_eq!(world.get(LAPTOP, "contacts", Scope::Settled), Ok(vec![b"bob".into()]));
+    let listed = world.call(LAPTOP, |node| node.list(&context, "c", None, 9, Scope::Settled));
+    assert_eq!(listed.map(|it| it.len()), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "the note waits for the film")]
+fn known_issue_a_metered_sleeper_shows_a_note_that_an_earlier_release_has_edited_thrice() {
+    let mut world = with_earlier_edits(3);
+    assert!(world.get(LAPTOP, "old", Scope::Settled).is_ok(), "the note waits for the film");
 }
 
 #[test]
@@ -730,6 +791,79 @@ fn a_removed_devices_batch_settles_whole_if_an_earlier_release_has_edited_a_part
         assert_eq!(counts, [is_edited.into(), is_edited.into(), 0]);
         assert_eq!(world.settled(OWNER, key), [b"edit"]);
     }
+}
+
+/// The tablet is removed while a batch of an index and `rest` is pending. An earlier release on the laptop has edited
+/// that index, and has yet to say so.
+fn with_an_edited_orphan(rest: &[KeyEdit]) -> World {
+    let mut world = with_a_shared(b"will");
+    set_guardians_metered(&mut world, false);
+    let batch = [&[KeyEdit::Put("index".into(), b"1".into())], rest].concat();
+    remove_and_edit(&mut world, &batch);
+    world
+}
+
+fn remove_and_edit(world: &mut World, batch: &[KeyEdit]) {
+    world.call(TABLET, |node| node.apply(batch, &[])).unwrap();
+    meet(world, &[TABLET, LAPTOP]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    with_guardians(world, &[OWNER]);
+    world.call(LAPTOP, |node| liar::earlier::put(node, &"index".into(), b"edit")).unwrap();
+}
+
+fn will_renamed() -> [KeyEdit; 2] {
+    [KeyEdit::Put("new".into(), b"will".into()), KeyEdit::Delete("old".into())]
+}
+
+#[test]
+fn a_value_keeps_its_name_if_an_edit_settles_a_part_of_its_rename_and_the_new_name_is_discarded() {
+    let mut world = with_an_edited_orphan(&will_renamed());
+    // The second device gets the batch before any guardian has settled the edit, and then acts alone.
+    with_guardians(&mut world, &[SECOND]);
+    meet(&mut world, &[SECOND, LAPTOP]);
+    let discard = |node: &mut Node| {
+        let orphans = node.orphans(None, 9)?;
+        node.discard_orphan(orphans.iter().find(|it| it.key.name == "new").expect("an orphan"))
+    };
+    world.call(SECOND, discard).unwrap();
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
+    assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
+    assert_eq!(recovered(&mut world), ["will"]);
+}
+
+#[test]
+fn a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half() {
+    let mut world = with_a_shared(b"will");
+    set_guardians_metered(&mut world, false);
+    world.put(OWNER, "index", b"list");
+    with_guardians(&mut world, &DEVICES);
+    let swap = [("index", b"will"), ("old", b"list")];
+    let swap = swap.map(|(key, value)| KeyEdit::Put(key.into(), value.into()));
+    remove_and_edit(&mut world, &swap);
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    assert_eq!(recovered(&mut world), ["list"]);
+}
+
+#[test]
+#[should_panic(expected = "a part of the batch is settled")]
+fn known_issue_a_removed_devices_rename_settles_whole_if_an_earlier_release_has_edited_its_index() {
+    let mut world = with_an_edited_orphan(&will_renamed());
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
+    assert_eq!(world.settled(OWNER, "new").len(), 1, "a part of the batch is settled");
+}
+
+#[test]
+#[should_panic(expected = "a part of the batch is settled")]
+fn known_issue_a_removed_devices_batch_never_shows_in_part_though_an_earlier_release_has_edited_it()
+{
+    let mut world = with_an_edited_orphan(&[KeyEdit::Put("page".into(), b"text".into())]);
+    [OWNER, LAPTOP].into_iter().chain(GUARDIANS).for_each(|it| world.set_online(it, true));
+    while world.get(OWNER, "index", Scope::Settled).unwrap_or_default().is_empty() {
+        world.run_frames(1);
+    }
+    assert_eq!(world.settled(OWNER, "page").len(), 1, "a part of the batch is settled");
 }
 
 #[test]

@@ -284,7 +284,33 @@ fn a_batch_follows_a_twin_of_another_devices_pending_copy() {
 }
 
 #[test]
+#[should_panic(expected = "half of the batch is acknowledged")]
+fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_nine_values() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    let snapshot = world.peers[SECOND].disk.snapshot();
+    for n in 0..8 {
+        world.put(SECOND, "album", &[n]);
+        meet(&mut world, &[OWNER], &[SECOND]);
+        world.peers[SECOND].disk.restore_blocks(&snapshot);
+        world.restart(SECOND);
+    }
+    add_photo(&mut world);
+    assert_founder_copies_whole(world);
+}
+
+#[test]
+#[should_panic(expected = "a part of the renames is acknowledged")]
+fn known_issue_hundreds_of_chained_renames_are_copied_whole_though_each_saves_an_index() {
+    assert_chain_is_copied_whole(true);
+}
+
+#[test]
 fn renames_are_copied_whole_though_each_of_hundreds_takes_the_name_that_the_last_has_freed() {
+    assert_chain_is_copied_whole(false);
+}
+
+fn assert_chain_is_copied_whole(has_index: bool) {
     let mut world = with_a_renamed_film(&[]);
     let name = |n: usize| if n == 0 { "film".into() } else { n.to_string() };
     put_all(&mut world, (1..=200).map(name), b"text");
@@ -293,9 +319,12 @@ fn renames_are_copied_whole_though_each_of_hundreds_takes_the_name_that_the_last
     for (from, to) in (0..=300).map(name).zip(["wedding".into()].into_iter().chain((0..).map(name)))
     {
         let put = KeyEdit::Put(to.as_str().into(), std::mem::replace(&mut value, b"text".into()));
-        apply(&mut world, &[KeyEdit::Delete(from.as_str().into()), put]);
+        let mut changes = vec![KeyEdit::Delete(from.as_str().into()), put];
+        changes.extend(has_index.then(|| KeyEdit::Put("index".into(), from.into())));
+        apply(&mut world, &changes);
     }
     join_with_metered_guardians(&mut world);
+    assert!(world.settled(OWNER, "index").is_empty(), "a part of the renames is acknowledged");
     assert_eq!(names(&mut world, OWNER, Scope::Settled), ["film"]);
     assert_eq!(world.settled(OWNER, "film").len(), 1, "a part of the renames is acknowledged");
     set_metered(&mut world, false);

@@ -2,9 +2,13 @@
 //!
 //! A device of 0.9.0 descends from the one write that it edits. The rest of that batch would stay orphans, so another
 //! device adopts it with a base. A thief gains nothing, since he could have put those writes first.
+//!
+//! It adopts no write that vacates its key, since the owner may have dismissed the value's new name on a device that
+//! has yet to say so. Only if the settled part has vacated a key too does a value need the rest to have any name.
 
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
+use crate::node::owner::values::body::Mutation;
 use crate::statement::Statement;
 use crate::{Head, Result};
 
@@ -21,11 +25,30 @@ impl Owner<'_> {
                 && !journal.epoch.has_device(branch.tip.log.seat)
                 && let Some(last) = self.last_of_batch(journal, part)?.filter(|it| *it != part)
                 && self.is_settled_only_by_edit(journal, part)?
+                && self.may_adopt(journal, part, last)?
             {
                 heads.push(journal.head_at(&mut self.env.rows, last)?);
             }
         }
         Ok(heads)
+    }
+
+    /// Whether each write after `part` and up to `last` is still an orphan, and they put no more values at risk.
+    fn may_adopt(&mut self, journal: &Journal, part: Place, last: Place) -> Result<bool> {
+        let (mut has_vacated, mut would_vacate) = (false, false);
+        for (place, plain) in self.batch_up_to(journal, last)? {
+            let vacates = Mutation::decode(&plain).is_some_and(|it| it.vacates());
+            if place.seq <= part.seq {
+                has_vacated |= vacates;
+            } else if self.key_at(journal, place)?.is_some()
+                && self.orphan_at(journal, place)?.is_none()
+            {
+                return Ok(false);
+            } else {
+                would_vacate |= vacates;
+            }
+        }
+        Ok(has_vacated || !would_vacate)
     }
 
     /// Whether the closings of its seat's removal lack the write at `place`, and an edit that knew of no removal has

@@ -5,7 +5,7 @@
 
 use super::body::{Envelope, Mutation, Value};
 use super::index::RESERVED;
-use super::torn::is_parted;
+use super::torn::{Tears, is_parted};
 use super::unreadable::{self, Unreadable};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
@@ -27,8 +27,7 @@ pub(in crate::node) struct Indexing {
     changed: Vec<Key>,
     unreadable: Unreadable,
     has_hashes: bool,
-    /// Whether one of those writes may [tear](super::torn) the view.
-    is_torn: bool,
+    tears: Tears,
 }
 
 impl Owner<'_> {
@@ -116,7 +115,7 @@ impl Owner<'_> {
             changed: Vec::new(),
             unreadable: Unreadable::new(),
             has_hashes: false,
-            is_torn: false,
+            tears: Tears::default(),
         })
     }
 
@@ -172,9 +171,12 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
-                    indexing.is_torn = indexing.is_torn
-                        || is_parted(&write, first, run)
-                        || self.may_end_moved_value(journal, (context, name), &write)?;
+                    indexing.tears.is_whole |= is_parted(&write, first, run);
+                    if !indexing.tears.is_whole
+                        && self.may_end_moved_value(journal, (context, name), &write)?
+                    {
+                        indexing.tears.writes.push(place);
+                    }
                     indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -202,9 +204,7 @@ impl Owner<'_> {
         if std::mem::take(&mut indexing.has_hashes) {
             self.begin_lists(journal)?;
         }
-        if std::mem::take(&mut indexing.is_torn) {
-            self.note_torn(journal)?;
-        }
+        self.note_tears(journal, std::mem::take(&mut indexing.tears))?;
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
         let changed = std::mem::take(&mut indexing.changed);

@@ -155,7 +155,11 @@ impl Mutation<'_> {
     /// Whether it is a delete that must never count without the puts of its batch: it may be the old name of a
     /// value that has moved.
     pub(in crate::node::owner) fn is_bound(&self) -> bool {
-        self.value.bytes().is_none() && vacates(None, self.dismissed.as_ref())
+        self.value.bytes().is_none() && self.vacates()
+    }
+
+    pub(in crate::node::owner) fn vacates(&self) -> bool {
+        vacates(self.value.bytes(), self.dismissed.as_ref())
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::body::{Mutation, Value};
 use super::index::RESERVED;
 use super::parked::ParkedKeys;
+use super::torn::Extent;
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::LISTED_VERSIONS_MAX;
@@ -50,6 +51,15 @@ impl ShownKeys<'_> {
 impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
     pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
+        self.check_readable_to(journal, Extent::All)
+    }
+
+    /// The same for a read of that `extent`.
+    pub(in crate::node) fn check_readable_to(
+        &mut self,
+        journal: &mut Journal,
+        extent: Extent,
+    ) -> Result<()> {
         let (phase, record) = (
             self.env.phase(journal, self.heard.is_turned_away)?,
             self.env.vault.record(journal.id)?,
@@ -76,7 +86,7 @@ impl Owner<'_> {
             });
         }
         // A removed phone gets nothing more, and must be able to give what it has.
-        if phase != Phase::Removed && self.is_torn(journal)? {
+        if phase != Phase::Removed && self.is_torn(journal, extent)? {
             self.reader(journal).has_refused = true;
             return Err(Error::Busy(Busy::CatchingUp));
         }
@@ -187,6 +197,7 @@ impl Owner<'_> {
                 keys.skip();
                 continue;
             }
+            self.check_not_torn(journal, &key)?;
             let newest = keys.newest(&mut self.env.rows)?;
             let entry = self.entry(journal, key, newest, scope)?;
             entries.extend((!entry.versions.is_empty()).then_some(entry));

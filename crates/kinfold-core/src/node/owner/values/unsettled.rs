@@ -304,7 +304,11 @@ impl Owner<'_> {
         Ok(self.any_key_at(journal, place)?.filter(|it| !it.context.starts_with(RESERVED)))
     }
 
-    fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
+    pub(in crate::node::owner) fn orphan_at(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Option<(Key, Write)>> {
         let Some(key) = self.key_at(journal, place)? else { return Ok(None) };
         let newest = self.newest(journal, &key)?;
         let (_, orphans) = self.current(journal, &key, newest, Scope::Latest)?;
