@@ -41,11 +41,15 @@ fn removed_while_away() -> World {
     let mut world = World::new(1);
     world.put(OWNER, "film", &film());
     world.put(OWNER, "note", b"old");
+    remove_while_away(&mut world);
+    world
+}
+
+fn remove_while_away(world: &mut World) {
     world.run();
     world.only(&OTHERS);
     world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
     world.run();
-    world
 }
 
 fn add_again(world: &mut World) {
@@ -269,6 +273,49 @@ fn a_new_seat_repeats_its_saves_in_steps_that_outlast_a_kill() {
     assert_eq!(orphans(&mut world), [""; 0]);
 }
 
+/// The second device saves more than one step repeats.
+fn save_long_films(world: &mut World) {
+    (0..3).for_each(|n| _ = world.put(SECOND, &format!("long {n}"), &bytes(n, 3_000_000)));
+}
+
+/// The second device's wake ends as soon as its new seat has repeated the save of "first".
+fn take_first_step(world: &mut World) {
+    world.set_online(SECOND, true);
+    let is_repeated = |node: &mut Node| {
+        let versions = node.get(&"first".into(), Scope::Latest).unwrap_or_default();
+        Ok(versions.iter().any(|it| it.save.log.seat > 1))
+    };
+    while !world.call(SECOND, is_repeated).unwrap() {
+        world.run_frames(1);
+    }
+}
+
+#[test]
+fn a_new_seat_repeats_no_delete_whose_new_name_was_discarded_between_two_steps() {
+    for is_edited in [false, true] {
+        let mut world = seated_while_away();
+        world.put(SECOND, "first", b"text");
+        save_long_films(&mut world);
+        rename(&mut world, "film", "wedding", &film());
+        is_edited.then(|| world.put(SECOND, "wedding", &bytes(9, 120_000)));
+        take_first_step(&mut world);
+        decide(&mut world, "wedding", Node::discard_orphan).unwrap();
+        meet(&mut world);
+        assert_eq!(names_of_film(&mut world), ["film"]);
+        assert_eq!(world.settled(OWNER, "long 2").len(), 1);
+    }
+}
+
+#[test]
+fn no_step_ends_between_a_stand_in_and_the_last_word_of_its_index() {
+    let mut world = seated_while_away();
+    apply(&mut world, SECOND, &[put("first", b"text"), put("index", b"older")]);
+    save_long_films(&mut world);
+    apply(&mut world, SECOND, &[put("wedding", &film()), put("index", b"newer")]);
+    take_first_step(&mut world);
+    assert_eq!(world.get(SECOND, "index", Scope::Latest).unwrap(), [b"newer"]);
+}
+
 #[test]
 fn a_new_seat_repeats_more_renames_of_one_name_than_a_run_holds() {
     let mut world = seated_while_away();
@@ -289,10 +336,10 @@ fn a_new_seat_repeats_more_renames_of_one_name_than_a_run_holds() {
 #[test]
 #[should_panic(expected = "the renames stay orphans")]
 fn known_issue_a_new_seat_repeats_600_renames_that_each_take_the_name_that_the_last_has_freed() {
-    let mut world = seated_while_away();
-    rename(&mut world, "film", "wedding", &film());
-    let name = |n: usize| if n == 0 { "film".into() } else { n.to_string() };
+    let (mut world, name) = (World::new(1), |n: usize| n.to_string());
     (1..=600).for_each(|n| _ = world.put(SECOND, &name(n), b"page"));
+    remove_while_away(&mut world);
+    add_again(&mut world);
     (1..=600).for_each(|n| rename(&mut world, &name(n), &name(n - 1), b"page"));
     meet(&mut world);
     assert!(orphans(&mut world).is_empty(), "the renames stay orphans");

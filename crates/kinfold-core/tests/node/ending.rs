@@ -295,6 +295,21 @@ fn known_issue_a_delete_brings_no_film_over_a_metered_link_though_the_journal_is
 }
 
 #[test]
+fn a_full_journals_delete_ends_the_early_versions_that_its_list_has_no_room_for() {
+    let mut world = with_a_shared(&large("first"));
+    set_guardians_metered(&mut world, false);
+    (0..55).for_each(|_| _ = world.put(OWNER, "old", &large("later")));
+    with_guardians(&mut world, &[OWNER]);
+    world.set_quota(&[OWNER], 3_900_000);
+    assert!(matches!(world.call(OWNER, |it| it.put(&"more".into(), b"")), Err(Error::Full { .. })));
+    let deletes = ["old", "note"].map(|it| KeyEdit::Delete(it.into()));
+    world.call(OWNER, |node| node.apply(&deletes, &[])).unwrap();
+    set_metered(&mut world, TABLET, true);
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    assert_eq!(settled(&mut world, TABLET), NONE);
+}
+
+#[test]
 fn a_delete_of_many_settled_versions_ends_them_all_and_brings_no_film_over_a_metered_link() {
     let mut world = with_many_deleted_versions(None);
     world.put(TABLET, "old", b"note");

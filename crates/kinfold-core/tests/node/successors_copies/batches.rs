@@ -291,12 +291,20 @@ fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_nine_values() 
     let snapshot = world.peers[SECOND].disk.snapshot();
     for n in 0..8 {
         world.put(SECOND, "album", &[n]);
-        meet(&mut world, &[OWNER], &[SECOND]);
+        world.only(&[OWNER, SECOND]);
+        world.only(&[]);
         world.peers[SECOND].disk.restore_blocks(&snapshot);
         world.restart(SECOND);
     }
     add_photo(&mut world);
-    assert_founder_copies_whole(world);
+    world.only(&[OWNER, SECOND]);
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    assert_eq!(world.get(OWNER, "album", Scope::Latest).unwrap().len(), 9);
+    set_metered(&mut world, true);
+    found_alone(&mut world);
+    let has_album = world.settled(OWNER, "album").contains(&b"has the photo".to_vec());
+    let has_photo = !world.settled(OWNER, "photo").is_empty();
+    assert_eq!(has_album, has_photo, "half of the batch is acknowledged");
 }
 
 #[test]

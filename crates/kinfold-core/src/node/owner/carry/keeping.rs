@@ -130,13 +130,23 @@ impl Owner<'_> {
         if puts.is_empty() {
             puts.extend(self.set_aside_of(journal, key)?.iter().map(|it| it.value.save));
         }
+        self.has_value_of(journal, (key, bytes), &puts)
+    }
+
+    /// Whether a live write of `key` has the value of one of the `puts`, which are of that length.
+    pub(super) fn has_value_of(
+        &mut self,
+        journal: &Journal,
+        (key, bytes): (&Key, u64),
+        puts: &[Head],
+    ) -> Result<bool> {
         let (newest, live, mut saves) =
             (self.newest(journal, key)?, self.live(journal)?, Vec::new());
         self.visit_history(journal, key, newest, |it| {
             saves.extend((live.has(it.place) && it.bytes == Some(bytes)).then(|| it.head(journal)));
         })?;
         for save in &saves {
-            for put in &puts {
+            for put in puts {
                 if self.have_same_value(journal, save, put)? {
                     return Ok(true);
                 }

@@ -7,6 +7,7 @@
 //!
 //! An app's index may be in batches of notes, and then in one with a photo. Its last small write is then repeated
 //! too, as a **stand-in** that the notes can follow. That spares the index's last word, which so stays owed.
+//! No step ends between the two, or the index would show a replaced value.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,8 @@ struct Owed {
     followed: Cut,
     /// What has been found to stay orphans.
     left: BTreeSet<Tie<Key>>,
+    /// Whether this step has stand-ins, and so must go on to the end.
+    has_stand_ins: bool,
 }
 
 impl Owner<'_> {
@@ -119,7 +122,8 @@ impl Owner<'_> {
         let (adopted, before) =
             (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
         let (facts, left) = Default::default();
-        let mut owed = Owed { facts, followed: self.followed(journal)?, left };
+        let mut owed =
+            Owed { facts, followed: self.followed(journal)?, left, has_stand_ins: false };
         // Only a recovery both seats a device and begins a generation.
         let has_recovered =
             journal.epoch_at(&mut self.env.rows, device.joined)?.generation == device.joined;
@@ -171,7 +175,8 @@ impl Owner<'_> {
     ) -> Result<bool> {
         let (first, last) = owed.facts[&branch].clone().into_inner();
         for seq in first.max(step.passed.get(branch) + 1)..=last {
-            if step.facts == STEP_FACTS || journal.root.bytes >= step.full_bytes {
+            let is_full = step.facts >= STEP_FACTS || journal.root.bytes >= step.full_bytes;
+            if is_full && !owed.has_stand_ins {
                 return Ok(false);
             }
             self.save_again(journal, Place { branch, seq }, owed)?;
@@ -232,12 +237,18 @@ impl Owner<'_> {
         }
     }
 
-    /// All that an owed `word` needs. Notes need no large value that came after them, if stand-ins will do.
+    /// All that an owed `word` needs. Notes need no large value that came after them, if stand-ins will do, and
+    /// one step can look at all that is owed.
     fn tie_owed(&mut self, journal: &Journal, word: (&Key, Head), owed: &mut Owed) -> Result<Tied> {
         let (tied, lacked) = self.tie_up_to(journal, word, owed, Lane::Bulk)?;
         owed.left.extend(lacked.into_iter().map(Tie::Word));
         let is_bulk = |save: &Head| save.log.lane == Lane::Bulk;
-        if is_bulk(&word.1) || !tied.words.values().any(|it| is_bulk(&it.save)) {
+        let facts: u64 =
+            owed.facts.values().map(|it| (it.end() + 1).saturating_sub(*it.start())).sum();
+        if is_bulk(&word.1)
+            || facts > STEP_FACTS
+            || !tied.words.values().any(|it| is_bulk(&it.save))
+        {
             return Ok(tied);
         }
         let (mut notes, lacked) = self.tie_up_to(journal, word, owed, Lane::Main)?;
@@ -255,6 +266,7 @@ impl Owner<'_> {
                 _ => return Ok(tied),
             }
         }
+        owed.has_stand_ins |= notes.words.values().any(|it| it.stands_in_for.is_some());
         Ok(notes)
     }
 
@@ -276,7 +288,27 @@ impl Owner<'_> {
             }
             Ok(found.map(|it| it.1))
         })?;
+        // A value that has moved would have no name, if its new one has been dismissed since an earlier step.
+        for (key, _) in tied.targets.iter().filter(|it| !tied.words.contains_key(&it.0)) {
+            if !lacked.contains(key) && !self.has_repeated(journal, key, word.1.log.seat)? {
+                lacked.push(key.clone());
+            }
+        }
         Ok((tied, lacked))
+    }
+
+    /// Whether the value that `seat` has last saved under `key`, if any, is live.
+    fn has_repeated(&mut self, journal: &Journal, key: &Key, seat: u32) -> Result<bool> {
+        let mut writes = self.newest(journal, key)?;
+        writes.retain(|it| journal.seat_at(it.place) == seat);
+        for last in self.rank(journal, writes, &Cut::default())?.0 {
+            if let Some(bytes) = last.bytes
+                && !self.has_value_of(journal, (key, bytes), &[last.head(journal)])?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The write of `key` that replaces all others, if it is of `seat` and is owed. That seat's writes count up to

@@ -37,6 +37,8 @@ pub(in crate::node::owner) struct Tied {
     pub groups: Vec<Group<Tie<Key>>>,
     /// The keys that those values may have ended up under, each with that length.
     pub new_names: Vec<(Key, u64)>,
+    /// The same keys, and those in which a later write of that seat has replaced such a value.
+    pub targets: Vec<(Key, u64)>,
     /// The puts of the batches that no later write of that seat has replaced.
     pub puts: Vec<(Key, u64, Head)>,
     /// What each word needs directly.
@@ -94,6 +96,7 @@ impl Owner<'_> {
             Tie::Batch(last) => self.needs_of_batch(journal, last, &mut search),
         })?;
         let Search { moved, mut tied, .. } = search;
+        tied.targets.retain(|it| moved.contains(&it.1));
         let puts = tied.puts.iter().filter(|it| moved.contains(&it.1));
         tied.new_names.extend(puts.map(|(key, bytes, _)| (key.clone(), *bytes)));
         Ok(Tied { groups, ..tied })
@@ -182,6 +185,7 @@ impl Owner<'_> {
                 let mut own = self.newest(journal, &member.key)?;
                 own.retain(|it| journal.seat_at(it.place) == search.seat);
                 let view = (&put, &journal.root.settled);
+                search.tied.targets.extend(movers.is_empty().then(|| (member.key.clone(), bytes)));
                 if movers.is_empty() && !self.is_ended(journal, &member.key, &own, view)? {
                     search.tied.puts.push((member.key.clone(), bytes, member.save));
                 }

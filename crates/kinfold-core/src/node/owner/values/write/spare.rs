@@ -34,6 +34,12 @@ impl Owner<'_> {
                 settled.extend(its.0);
                 has_pending |= its.1;
             }
+            // Only those end the large versions for which a list has no room.
+            for head in parents.iter().filter(|it| it.log.lane == Lane::Bulk) {
+                let place = journal.find(&mut self.env.rows, head)?;
+                settled
+                    .extend(place.is_some_and(|it| journal.root.settled.has(it)).then_some(head));
+            }
             self.spare_room(journal, (1 + u64::from(has_pending)) * 2 * bytes)?;
             let saves = self.write_in_spare_room(journal, main.spare(), writes, settled)?;
             if !has_pending {
