@@ -1,6 +1,6 @@
 # A sleeper sees one state, or is told that it does not
 
-**Decision:** while a device lacks the heads of a release, another device's write may end a value there only if it proves that no missed batch has moved that value. Otherwise reads answer `busy`. The code is in `values/torn.rs`.
+**Decision:** while a device lacks the heads of a release, another device's write may end a value there only if it proves that no missed batch has moved that value. Otherwise reads of that key answer `busy`. The code is in `values/torn.rs`.
 
 ## The problem
 
@@ -40,8 +40,21 @@ These were argued against the cases, and only the last was built.
 
 A test of the late rename had passed, so that story was thought to be ruled out. Its loop never ran: the helper that put the phones online had already finished the wake. It now steps frame by frame, and fails without the fix.
 
+## Narrowed to one key
+
+At first such a write stopped all reads, and that was counted as a cost. A tester showed that one edit from before the upgrade is enough.
+
+| Option | Verdict |
+| --- | --- |
+| Only that key waits, and each read that would show it. | Built. All other keys show what they would without that write. |
+| A write without notes needs none if no release names a fact between it and the value. | Built. The device then holds each batch that its writer can have known, unless the write lists a later one. |
+| Look only at releases that lack their heads. | A rename's replacement may itself be dropped by a later release. |
+| Fetch the heads over the metered link. | That may be any number of films. |
+
+A batch that has lost a part still stops all reads, since the lost part names no key.
+
 ## Cost
 
 - About 8 bytes in each write that replaces another, unless the identity has only ever had one device that saved notes. A key that earlier releases wrote in several logs takes that for each, up to eight.
-- A metered sleeper answers `busy` until it has an unmetered link, if an earlier release or a successor's copy has replaced any of its values meanwhile. So it does for a key with moves in over eight logs.
+- A metered sleeper answers `busy` for a key until it has an unmetered link, if a successor's copy has replaced its value meanwhile, or an earlier release has after a save that was dropped. So it does for a key with moves in over eight logs.
 - While a release is open, indexing reads each written key. A first copy does not.

@@ -13,4 +13,5 @@ Splitting always was rejected, since a single run shows no states in between. A 
 
 **Cost.** One more end for each such key.
 
-**Left.** A group is still parted if a key has more values than a successor copies, if it has doubts of an earlier succession or another device's pending ones, or if no side stream is free. None of those has a test.
+**Left.** A group is still parted if a key has more values than a successor copies, if it has doubts of an earlier succession or another device's pending ones, or if no side stream is free. Only the first has a test.
+A tester (a model) found that a chain is also still parted if each rename saves an index, refills the old name or closes a ring: each batch needs the last one, so the split leaves one group. A new seat does not split at all, and leaves over 512 tied keys as orphans.

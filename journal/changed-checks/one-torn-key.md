@@ -1,0 +1,5 @@
+# The checks that changed when a tear was narrowed to one key
+
+| Check | Change | Why it is as strict |
+| --- | --- | --- |
+| `assert_sleeper_waits`, in two tests of `tests/node/ending.rs` | It demanded `busy` for the new name. It now demands it for the old one in three scopes, and for `list`, `history` and `changes`, all after a restart. | It demanded [the wait that was a bug](../bugs/old-edit-stops-metered-sleepers-reads.md). A value has neither name only if a read shows the old name without it, and each such read is refused. |
