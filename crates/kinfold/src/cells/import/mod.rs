@@ -149,8 +149,8 @@ impl Import {
             _ => format!("{left_behind} of the {mailboxes} mailboxes have not come across whole"),
         };
         Err(Error::Refused(format!(
-            "{what}. Mend that, or import the other old relays first. Then run this again. With `--refill` it ends \
-             anyway, and members fill those mailboxes"
+            "{what}. Mend that, or import the other old relays first. Then run this again. With `--refill`, which a \
+             damaged log needs, it ends anyway, and members fill what is missing"
         )))
     }
 }
