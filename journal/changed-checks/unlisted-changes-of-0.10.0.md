@@ -7,7 +7,7 @@
 | Check | Change | Is it as strict? |
 | --- | --- | --- |
 | `known_issue_a_wait_runs_beside_two_full_disks_of_a_cell_only_if_the_owner_can_see_the_request` | It passed when it was written. Milestones [broke it](../bugs/cell-with-two-full-disks-never-rests.md), and it came in as an expected failure. | No. It now panics before its assertions, so it would not catch a thief's recovery that the owner never saw. Mend the simulated relay, and let the test pass with its steps unchanged. |
-| The model in `node/env/stance_holders/model.rs` | A peer that is neither a mailbox of the home nor a device now plays one of two devices. | Stricter for a stolen device. But it never gives `Reach::Other` to the count, so it would not catch a guardian or a foreign mailbox that attests a wait. A test of whole nodes still has the guardian. Play both kinds of peer. |
+| The model in `node/env/stance_holders/model.rs` | A peer that is neither a mailbox of the home nor a device now plays one of two devices. | Stricter for a stolen device. But it never gives `Reach::Other` to the count, so it would not catch a guardian or a foreign mailbox that attests a wait. A test of whole nodes still has the guardian. It now plays both kinds of peer, and is strict again. |
 | The expected failure for a batch that a successor copies key by key | It passes. | Yes, but the known issue that is left has no test. |
 | Two expected failures about pushes after a crash and news round a broken link | They pass, with the same steps. | Yes |
 | The tests of pushes, hot mailboxes, backups and reads on a full disk, and one planted bug | They follow new helpers or names, or demand more. | Yes |

@@ -33,6 +33,8 @@ struct State {
     peers: [Peer; 2],
     /// What the second is. The first is a mailbox of the home.
     other: Reach,
+    /// It is one of two devices, and the thief has it. So it shows the owner no more than any other peer.
+    is_stolen: bool,
     holders: StanceHolders,
 }
 
@@ -44,9 +46,13 @@ impl State {
     }
 
     fn count(&mut self, has_heard_all: bool) -> u64 {
-        // A second peer that shows the owner nothing may be the stolen one of two devices.
-        let is_enough = self.other == Reach::Device || self.rule == Rule::AnyMemberAttests;
-        let devices = &[PeerKey([1; 32]), PeerKey([2; 32])][..2 - usize::from(is_enough)];
+        let [second, unseen] = [PeerKey([1; 32]), PeerKey([2; 32])];
+        let devices: &[_] = match self.other {
+            _ if self.rule == Rule::AnyMemberAttests => &[second],
+            Reach::Device => &[second],
+            _ if self.is_stolen => &[second, unseen],
+            _ => &[unseen],
+        };
         let (_, left_s) = self.holders.count((WAIT_S, devices), has_heard_all, self.now_s);
         if self.rule == Rule::NeedsNoSecondYes && self.holders.stage == Stage::AskedAgain {
             self.holders.begin(self.now_s);
@@ -80,7 +86,7 @@ impl State {
         let (key, peer) = (PeerKey([at as u8; 32]), self.peers[at]);
         let mark = if self.rule == Rule::IgnoresGenerations { 0 } else { peer.generation };
         let reach = match [Reach::Home, self.other][at] {
-            Reach::Other => Reach::Device,
+            Reach::Other if self.is_stolen || self.rule == Rule::AnyMemberAttests => Reach::Device,
             reach => reach,
         };
         self.holders.note_answer(key, self.now_s, 0);
@@ -130,11 +136,12 @@ impl State {
 }
 
 fn starts(rule: Rule) -> impl Iterator<Item = State> {
-    [Reach::Home, Reach::Device, Reach::Other].into_iter().map(move |other| {
+    let seconds = [Reach::Home, Reach::Device, Reach::Other].map(|it| (it, false));
+    seconds.into_iter().chain([(Reach::Other, true)]).map(move |(other, is_stolen)| {
         let peers = [true, other != Reach::Home].map(|holds| Peer { holds, ..Peer::default() });
         let mut holders = StanceHolders::default();
         holders.begin(0);
-        State { rule, now_s: 0, visible_s: 0, peers, other, holders }
+        State { rule, now_s: 0, visible_s: 0, peers, other, is_stolen, holders }
     })
 }
 
