@@ -7,4 +7,6 @@
 - **Argument (R11):** any quorum's closings name every acknowledged fact, so the choice loses nothing. It is the one that a phone makes at once if that relay is down, which the survival model covers.
 - **Test:** `a_relay_that_stays_busy_with_what_a_lost_closer_has_named_delays_a_recovery_by_a_day`.
 - **Cost:** after a day of an honest relay's overload, a late closing can settle a thief's write. `review` lists it.
-- **Left, by reading:** a relay that keeps one answer going without end is never refusing. And a busy relay still delays what else waits for all peers' facts: a new seat's repeating of its saves, and the proof of a guardian that lacks a challenged fact.
+- **A relay that keeps one answer going without end** was never refusing, and blocked the recovery still. The day now runs for it too, and it then has 10 s in a wake to bring any fact. `so_does_one_that_never_ends_its_answer` shows it.
+  So an honest link that has brought none of those facts for a day, and no fact for 10 s, also lets a late closing stand in.
+- **Left, by reading:** a busy relay still delays what else waits for all peers' facts: a new seat's repeating of its saves, and the proof of a guardian that lacks a challenged fact.

@@ -187,8 +187,10 @@ pub const ORPHANS_COUNTED_MAX: usize = 256;
 pub const REVIEWED_KEYS_MAX: usize = 1024;
 /// How long a device that has lost pending saves waits for a peer to bring them, before it saves again (R14).
 pub const OWN_SAVES_WAIT_S: u64 = 120;
-/// How long peers may refuse what a removal's commit names, before a late closing stands in (R11).
+/// How long peers may withhold what a removal's commit names, before a late closing stands in (R11).
 pub const CLOSED_FACTS_WAIT_S: u64 = 24 * 3600;
+/// After either wait, how long a peer that is still answering has in a wake to bring a fact.
+pub const TURN_WAIT_S: u64 = 10;
 /// The most mailboxes of one journal whose passes a phone keeps.
 pub const MAILBOX_PASSES_MAX: usize = 4;
 /// The most keys that one `Changed` event lists.

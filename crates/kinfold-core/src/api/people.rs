@@ -318,8 +318,8 @@ pub struct Status {
     /// On a device: settled facts wait for their data key. Until a sync brings it, reads may be
     /// outdated and saves are busy. A removed device gets it only with a new seat.
     pub keys_wait: bool,
-    /// On a device: damage has parked saves of its own. Reads leave them out until a sync has
-    /// brought what they follow, or has shown that they are orphans.
+    /// On a device: damage has parked saves of its own, or left them only on a peer. Reads leave them out
+    /// until a sync has brought them or what they follow, or has shown that they are orphans.
     pub parked_saves_wait: bool,
     /// What the facts held cost against the quota.
     pub bytes: u64,

@@ -67,7 +67,8 @@ impl Node {
                 lost_tips: if lost_facts > 0 { lost_tips } else { Vec::new() },
                 large_values_wait: !journal.root.local.waiting.is_empty(),
                 keys_wait,
-                parked_saves_wait: pending > 0,
+                parked_saves_wait: pending > 0
+                    || (record.device.saves_meanwhile && journal.root.local.waiting.is_empty()),
                 orphaned_saves,
                 unreadable_facts,
                 bytes: journal.used_bytes(&node.env.config.limits),

@@ -301,6 +301,7 @@ fn a_wiped_device_waits_two_minutes_for_the_busy_relay_with_its_last_save_and_na
     world.run_for(110_000);
     assert_eq!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP));
     world.run_for(20_000);
+    assert!(world.status(OWNER).why_outdated().is_some());
     try_put(&mut world, OWNER, "note").unwrap();
     world.run_for(3_600_000);
     assert_eq!(world.call(OWNER, |node| node.save_state(&film)), Ok(SaveState::Pending));
@@ -339,4 +340,29 @@ fn short_wakes_end_that_wait_too_and_the_save_comes_back_unless_it_is_replaced()
         assert!(world.settled(SECOND, "film") == [film], "{is_replaced}");
         assert_eq!(world.settled(SECOND, "note"), [b"new"]);
     }
+}
+
+#[test]
+fn that_wait_goes_on_while_short_wakes_bring_some_of_the_saves() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    for index in 0..70 {
+        world.put(OWNER, &format!("note {index}"), &bytes(index, 60_000));
+    }
+    world.run_for(60_000);
+    world.only(&[]);
+    world.peers[OWNER].disk.wipe();
+    world.weather.downlinks.insert(OWNER, (150_000, 0));
+    for _ in 0..3 {
+        world.restart(OWNER);
+        world.set_online(OWNER, true);
+        world.run_for(5_000);
+        assert_eq!(world.status(OWNER).phase, Phase::CatchingUp);
+        world.set_online(OWNER, false);
+        world.run_for(30_000);
+        world.pass(200);
+    }
+    world.only(&[OWNER]);
+    world.run_for(60_000);
+    assert_eq!(world.get(OWNER, "note 69", Scope::Latest).unwrap().len(), 1);
 }

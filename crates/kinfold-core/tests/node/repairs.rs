@@ -519,3 +519,25 @@ fn an_original_that_comes_back_is_replaced_by_the_save_that_kept_it_and_undoes_n
     let shown = ["hit", "kept", "shrunk", "deleted"].map(|key| world.settled(SECOND, key).len());
     assert_eq!(shown, [1, 1, 0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "it still waits")]
+fn known_issue_a_device_with_parked_saves_goes_on_though_a_relay_stays_busy() {
+    let (mut world, relay) = (World::new(2), PHONES);
+    world.only(&[]);
+    world.set_online(relay + 1, false);
+    let before = run_keys(&world);
+    for (seed, key) in [(1, "film"), (2, "photo")] {
+        world.put(OWNER, key, &bytes(seed, 3_000_000));
+    }
+    let row = run_keys(&world).iter().position(|row| !before.contains(row)).unwrap();
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.set_online(relay + 1, true);
+    world.peers[relay].config.limits.transfers_max = 0;
+    world.restart(relay);
+    hit(&mut world, OWNER, RUNS, row);
+    world.only(&[OWNER]);
+    world.run_for(3_600_000);
+    assert_eq!(world.status(OWNER).phase, Phase::Active, "it still waits");
+}

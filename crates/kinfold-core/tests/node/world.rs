@@ -28,6 +28,9 @@ pub struct World {
     pub cut_after: Option<usize>,
     /// Whether devices get older key shares only after the facts, as from peers of 0.8.0.
     pub delays_keys: bool,
+    /// A relay that ends no answer with a large fact. From that on, the link carries only its frames' headers.
+    pub trickler: Option<usize>,
+    trickling: BTreeMap<LinkId, usize>,
     /// A node whose frames are being held back, and those frames.
     held: Option<(usize, Vec<(HostId, Arrival)>)>,
     released: VecDeque<(HostId, Arrival)>,
@@ -151,8 +154,19 @@ impl World {
                 Host::relay(contact(index).key, limits, relays)
             });
         }
-        let (journal, frames, cut_after, delays_keys, held, released) = Default::default();
-        Self { cluster, journal, frames, cut_after, delays_keys, held, released }
+        let (journal, frames, cut_after, trickler, trickling, delays_keys, held, released) =
+            Default::default();
+        Self {
+            cluster,
+            journal,
+            frames,
+            cut_after,
+            trickler,
+            trickling,
+            delays_keys,
+            held,
+            released,
+        }
     }
 
     pub fn found(
@@ -282,6 +296,22 @@ impl World {
         assert!(self.step(ms, 1_000_000), "the nodes never came to rest");
     }
 
+    /// Runs for so many `seconds`, in each of which one more byte arrives from the [trickler](Self::trickler).
+    pub fn trickle_for(&mut self, seconds: usize) {
+        for bytes in 1..=seconds {
+            self.run_for(1_000);
+            for (link, to) in self.trickling.clone() {
+                if self.peer(to, link).is_some() {
+                    self.call(to, |node| {
+                        node.note_arriving(link, bytes);
+                        Ok(())
+                    })
+                    .unwrap();
+                }
+            }
+        }
+    }
+
     pub fn run_frames(&mut self, count: usize) {
         assert!(self.now_ms() < 86_400_000, "what the test waits for never happens");
         self.step(4_000, count);
@@ -310,6 +340,12 @@ impl World {
         let Some(from) = self.peer(to, link) else { return };
         if let Some((_, held)) = self.held.as_mut().filter(|(sender, _)| *sender == from) {
             return held.push((to, Arrival::Frame(link, frame)));
+        }
+        if self.trickler == Some(from)
+            && (frame.len() > 50_000 || self.trickling.contains_key(&link))
+        {
+            self.trickling.insert(link, to);
+            frame.truncate(EMPTY_FRAME.len());
         }
         if self.cut_after.take_if(|left| *left == 0).is_some() {
             return (0..PHONES).for_each(|index| self.cut(index, true, |_| true));

@@ -157,7 +157,7 @@ impl Heard {
 
     /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
     /// closing may name what the removed device wrote afterwards. So none stands in for one of the
-    /// commit's own while the facts of that may still come, unless peers have refused them for a day.
+    /// commit's own while the facts of that may still come, unless peers have sent none for a day.
     pub fn closings_to_take_over(
         &mut self,
         env: &mut Env,
@@ -172,16 +172,14 @@ impl Heard {
             return Ok(closings);
         }
         let lacking = journal.lacking_of_commit(&mut env.rows, number)?;
-        let offers = self.lacking.iter().filter(|(tip, cause)| {
-            (!self.has_drained || *cause == Cause::Metered)
-                && lacking.iter().any(|head| head.log == tip.log && head.seq <= tip.seq)
-        });
-        let mut causes = offers.map(|(_, cause)| *cause).peekable();
-        let is_offered = causes.peek().is_some();
-        let is_refused = causes.all(|it| [Cause::Busy, Cause::Unreachable].contains(&it));
-        let stage = (number, lacking.iter().map(|head| journal.highest(head.log)).sum());
-        let may_come = is_offered
-            && !(is_refused && env.has_waited_for(journal, Awaited::ClosedFacts, stage)?);
+        let mut causes = self.causes_for(&lacking);
+        causes.retain(|it| !self.has_drained || *it == Cause::Metered);
+        let is_up_to_peers = causes
+            .iter()
+            .all(|it| [Cause::Busy, Cause::Unreachable, Cause::OutOfTime].contains(it));
+        let awaited = (Awaited::ClosedFacts, number);
+        let may_come = !(causes.is_empty()
+            || (is_up_to_peers && self.has_waited_in_vain(env, journal, awaited, &lacking)?));
         let waits = may_come || (!lacking.is_empty() && self.put_off_vote(env));
         Ok(closings.filter(|_| !waits))
     }

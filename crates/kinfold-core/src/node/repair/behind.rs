@@ -107,7 +107,7 @@ impl Repairer<'_> {
         let is_overdue = unsure
             && heard.has_fetched
             && !is_behind
-            && self.env.has_waited_for(journal, Awaited::OwnSaves, (0, 0))?;
+            && heard.has_waited_in_vain(self.env, journal, (Awaited::OwnSaves, 0), &missing)?;
         let awaits_large =
             is_asked && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head));
         // Its next saves dismiss those, so they need not hold those up.

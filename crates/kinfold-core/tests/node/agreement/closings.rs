@@ -162,20 +162,31 @@ fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
 
 #[test]
 fn a_relay_that_stays_busy_with_what_a_lost_closer_has_named_delays_a_recovery_by_a_day() {
+    assert_delays_a_recovery_by_a_day(|world| {
+        world.peers[PHONES].config.limits.transfers_max = 0;
+        world.restart(PHONES);
+    });
+}
+
+#[test]
+fn so_does_one_that_never_ends_its_answer() {
+    assert_delays_a_recovery_by_a_day(|world| world.trickler = Some(PHONES));
+}
+
+fn assert_delays_a_recovery_by_a_day(spoil_relay: fn(&mut World)) {
     let mut world = with_a_note();
     world.set_online(PHONES + 1, false);
     world.put(OWNER, "film", &bytes(1, 3_000_000));
     world.wake(&[OWNER, 2]);
     lose(&mut world, &[OWNER, SECOND]);
-    world.peers[PHONES].config.limits.transfers_max = 0;
-    world.restart(PHONES);
+    spoil_relay(&mut world);
     let recovery = world.recover(NEW, &[2, 3, 4]);
     until_committed(&mut world, &[2, 3, 4]);
     lose(&mut world, &[2]);
     world.set_online(PHONES + 1, true);
     for is_done in [false, true] {
         world.only(&[3, 4, 5, NEW]);
-        world.run_for(300_000);
+        world.trickle_for(300);
         assert_eq!(world.done(NEW, recovery), is_done);
         world.only(&[]);
         world.pass(DAY_S);

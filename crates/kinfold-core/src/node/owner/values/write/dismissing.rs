@@ -10,7 +10,7 @@ use crate::node::env::stretches::{Imprint, Keyed, Stretch, Which, add, count_sit
 use crate::node::owner::values::body::{Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
-use crate::{Error, FactId, Head, Key, Lane, LogId, Result};
+use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Result};
 
 const TOO_MANY_LOST: &str =
     "too many saves that may be of this key were lost to tell them from later ones";
@@ -116,6 +116,9 @@ impl Owner<'_> {
         let list = gather(lost, SITTINGS_MAX);
         if is_exact(&list) {
             Ok(list)
+        } else if self.env.vault.record(journal.id)?.device.saves_meanwhile {
+            // A peer has some of them still.
+            Err(Error::Busy(Busy::CatchingUp))
         } else {
             Err(Error::Refused(format!("{TOO_MANY_LOST}: {way_out}")))
         }
