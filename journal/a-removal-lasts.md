@@ -28,6 +28,7 @@ The first rule had turned the chosen one down twice. Both reasons were weaker th
 
 The rule only keeps facts back, which is the same as a slow link, so it is safe for R1 to R20. No commit waits for a device to get facts.
 Each open removal ends with one commit that any current device can propose: the removal itself, or that of its remover. A recovery ends them all.
+The first build missed that a device which is [catching up](bugs/wiped-device-is-leaving-for-good.md) could not propose, and let [another device's commit](bugs/reseated-thief-reads-later-save.md) end a letter's entry. Both rules now only follow this argument.
 
 The model in `tests/agreement/leaving.rs` now has the thief's commit and his own removal, at any replica and any time. It holds in every state.
 It fails if the word goes with its epoch, if the rule gives way, or if any of the three earlier parts is left out.
@@ -41,6 +42,6 @@ It fails if the word goes with its epoch, if the rule gives way, or if any of th
 ## What is left
 
 - A thief whose removal of the remover wins, or whose addition of another phone does, reads all. Nobody can tell that from an owner who defends herself.
-- If the remover's own new key wins first, its letter goes with the old seat. Replicas that had it remember it. One that never had it gives facts until the remover has woken in the new seat.
+- If the remover's own new key wins first, its letter goes with the old seat. Replicas that had it remember it. One that never had it gives facts until the remover has woken in the new seat. So [the remover's own saves wait](bugs/removers-new-key-lets-thief-read.md), but not a third device's.
   To withhold facts from everyone for that time would stop take-overs, and so recoveries, if the remover is lost.
 - Earlier releases pass the letter on, and heed only the proposal or nothing.

@@ -12,3 +12,5 @@
 **Second reader** (a model): the first and the last are as strict about the new rule. Two are looser.
 `nor_does_a_phone_that_it_proposes_as_a_guardian` now only demands twice that the newcomer lacks the save. It no longer catches a newcomer that stays shunned after the removal has ended, or a set-up in which it could never have got the save. To mend it, cancel the removal at the end and demand the save.
 In the former expected failure the thief met the mailboxes alone. Now all guardians wake with him, and could bring a mailbox a word that it lacked. To mend it, let him meet the mailboxes alone first.
+
+**Both are strict again.** The first also plays each set-up with a removal that is only in the letter, cancels it, and demands that the newcomer gets the save. In the second the thief meets the mailboxes alone first, and then the guardians too.

@@ -4,12 +4,12 @@
 //! device also says in a letter which keys its open operations will drop.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
+use crate::proposal::{Change, Motion};
 use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Letter, Section, Slot, Topic};
@@ -29,7 +29,7 @@ pub(crate) struct KeyDrop {
     pub phone: PeerKey,
     /// The phone goes, under whatever key. Otherwise it gets a new key.
     pub removes: bool,
-    /// The epoch in which that was asked for.
+    /// The epoch in which that was asked for, or the one after its device last won that phone's removal.
     pub since: u64,
 }
 
@@ -82,12 +82,30 @@ impl Journal {
         known.as_ref().filter(|it| it.0 == self.grounds_of_removals()).map(|it| it.1.clone())
     }
 
-    /// Whether this device has queued a removal that its letter lacks, so that no peer can know of it.
+    /// Whether this device has queued a removal that its letter lacks, or whose letter may go with its seat
+    /// when this epoch ends. A peer could then get a later save without hearing of it.
     pub fn has_unsaid_removal(&self, rows: &mut Rows) -> Result<bool> {
         let Some(queued) = &self.queued_removals else { return Ok(false) };
         let Some(device) = self.epoch.device_on(queued.by) else { return Ok(false) };
         let said = self.letter::<Dropping>(rows, device.seat.key, None)?.unwrap_or_default();
-        Ok(queued.drops.iter().any(|it| !said.0.contains(it)))
+        let poll = self.poll(rows)?;
+        let replaces_key = poll.made_by(device.seat.key).any(|(_, it)| {
+            matches!(it.change(), Some(Change::SeatDevice(seat, _)) if seat.phone() == queued.by)
+        });
+        Ok(replaces_key || queued.drops.iter().any(|it| !said.0.contains(it)))
+    }
+
+    /// Tells whether epoch `number` ended with a proposal of the phone `by` that removed or barred a given phone.
+    pub fn removal_by(
+        &self,
+        rows: &mut Rows,
+        number: u64,
+        by: PeerKey,
+    ) -> Result<impl Fn(PeerKey) -> bool + use<>> {
+        let (winner, epoch) = (self.winner(rows, number)?, self.epoch_at(rows, number)?);
+        let is_its = matches!(winner.motion, Motion::Change { proposer, .. }
+            if epoch.device(proposer).is_some_and(|it| it.seat.phone() == by));
+        Ok(move |of| is_its && (winner.removed_phone(&epoch) == Some(of) || winner.bars(of)))
     }
 
     /// Whether something that drops a device's key is open, and needs no further yes or wait.
@@ -156,24 +174,25 @@ impl Journal {
         (self.epoch.state, sum, of_kind(Kind::Challenge).count())
     }
 
-    /// The removals in the devices' letters, but for those of a phone that a commit has removed or barred since.
+    /// The removals in the devices' letters. Like its operation, each ends only with a commit of its own device's,
+    /// since that would also remove a phone which others have removed and seated again.
     fn removals_in_letters(&self, rows: &mut Rows) -> Result<Vec<Removal>> {
-        let mut asked = BTreeMap::new();
+        let mut open = Vec::new();
         for device in &self.epoch.devices {
             let said = self.item(rows, Dropping::TOPIC.slot(device.seat.key, None))?;
             let drops = self.dropping_by(rows, device)?.0.into_iter().filter(|it| it.removes);
-            for KeyDrop { phone, since, .. } in drops.take(OPERATIONS_MAX + DEVICES_MAX) {
-                asked.insert((since, device.seat.phone(), phone), said);
+            let mut drops = Vec::from_iter(drops.take(OPERATIONS_MAX + DEVICES_MAX));
+            let by = device.seat.phone();
+            let first = drops.iter().map(|it| it.since).min().unwrap_or(u64::MAX);
+            for number in first..self.epoch.number {
+                let won = self.removal_by(rows, number, by)?;
+                let is_ended = |it: &KeyDrop| it.since <= number && won(it.phone);
+                if let Some(index) = drops.iter().position(is_ended) {
+                    drops.remove(index);
+                }
             }
+            open.extend(drops.iter().map(|it| Removal { by, of: it.phone, said }));
         }
-        let first = asked.first_key_value().map_or(u64::MAX, |((since, ..), _)| *since);
-        for number in first..self.epoch.number {
-            let winner = self.winner(rows, number)?;
-            let removed = winner.removed_phone(&self.epoch_at(rows, number)?);
-            asked.retain(|&(since, _, of), _| {
-                since > number || !(removed == Some(of) || winner.bars(of))
-            });
-        }
-        Ok(asked.into_iter().map(|((_, by, of), said)| Removal { by, of, said }).collect())
+        Ok(open)
     }
 }

@@ -166,6 +166,7 @@ impl Node {
             self.report_behind(journal, proof)?;
             self.guardian(journal.id).report_room(journal, proof)?;
             self.owner().object_while_behind(journal, proof)?;
+            self.owner().remove_while_behind(journal, proof)?;
             self.owner().publish_dropping(journal, proof)?;
         }
         if !seated && self.env.own_journal() == Some(journal.id) {

@@ -41,8 +41,13 @@ impl Node {
         self.with(self.env.own()?, |node, journal| {
             let cancels =
                 matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
+            let removes = matches!(operation, Operation::RemoveDevice(_));
             match node.net.phase(&node.env, journal)? {
                 Phase::Active => node.check_roster(journal)?,
+                // It gets no facts until its remover has gone.
+                Phase::CatchingUp if removes && node.env.is_leaving(journal)? => {
+                    node.check_roster(journal)?
+                }
                 // Whatever needs no roster can wait in the queue.
                 Phase::CatchingUp
                     if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
@@ -50,7 +55,6 @@ impl Node {
                 phase => return Err(node.net.inactive(&mut node.env, journal, phase)?),
             }
             node.owner().end_removed_seats(journal)?;
-            let removes = matches!(operation, Operation::RemoveDevice(_));
             let queued = node.env.vault.own().open.len();
             if !cancels && queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));

@@ -50,7 +50,7 @@ pub(crate) struct Review {
 /// answer to a comparison, behind the commits and the statements that tell of it.
 pub(crate) struct Removals {
     open: Vec<Removal>,
-    /// This device has asked for one of which no peer can know yet.
+    /// This device has asked for one of which it cannot tell every later holder of its saves yet.
     is_unsaid: bool,
 }
 
@@ -80,7 +80,7 @@ impl Removals {
         self.open.iter().filter_map(|it| it.said)
     }
 
-    fn is_leaving(&self, journal: &Journal, phone: PeerKey) -> bool {
+    pub fn is_leaving(&self, journal: &Journal, phone: PeerKey) -> bool {
         self.open.iter().any(|it| it.of == phone) && journal.epoch.device_on(phone).is_some()
     }
 }

@@ -187,6 +187,26 @@ fn a_device_that_a_sleeper_has_cut_off_is_told_and_gets_all_back_by_removing_tha
 }
 
 #[test]
+fn so_does_one_that_has_lost_its_data_folder() {
+    for mut world in [World::new(2), cells::founded()] {
+        world.put(SECOND, "note", b"precious");
+        world.run();
+        assert_eq!(world.settled(SECOND, "note"), [b"precious"]);
+        let mut world = cut_off_by_a_sleeper(world);
+        world.peers[SECOND].disk.wipe();
+        world.restart(SECOND);
+        world.wake(&[SECOND]);
+        assert_eq!(world.status(SECOND).phase, Phase::CatchingUp);
+
+        let removal = world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+        world.only(&ROSTER[1..]);
+        world.run_for(60_000);
+        assert!(world.done(SECOND, removal));
+        assert_eq!(world.settled(SECOND, "note"), [b"precious"]);
+    }
+}
+
+#[test]
 fn a_device_that_listens_gets_the_facts_once_its_removal_is_cancelled() {
     for world in [World::new(2), cells::founded()] {
         let mut world = cut_off_by_a_sleeper(world);
@@ -203,17 +223,21 @@ fn a_device_that_listens_gets_the_facts_once_its_removal_is_cancelled() {
 
 #[test]
 fn nor_does_a_phone_that_it_proposes_as_a_guardian() {
-    for (is_first, (name, mut world)) in
-        [true, false].into_iter().flat_map(|it| worlds().map(move |world| (it, world)))
+    for ((is_first, is_cancelled), (name, mut world)) in iproduct!([true, false], [false, true])
+        .flat_map(|it| worlds().map(move |world| (it, world)))
     {
         let newcomer = SPARE[0];
         world.only(&[OWNER, STOLEN, newcomer]);
+        if is_cancelled {
+            // Nobody can take a proposal back, so this removal is only in the letter.
+            use_up_proposals(&mut world);
+        }
         let mut holders = world.call(STOLEN, Node::holders).unwrap();
         holders.guardians[0] = world.enlist(STOLEN, Role::Guardian, &[newcomer])[0];
-        (!is_first).then(|| remove(&mut world, STOLEN));
+        let early = (!is_first).then(|| remove(&mut world, STOLEN));
         world.propose(STOLEN, Operation::SetHolders(holders));
         world.run_for(30_000);
-        is_first.then(|| remove(&mut world, STOLEN));
+        let removal = early.unwrap_or_else(|| remove(&mut world, STOLEN));
         let save = world.put(OWNER, "password", b"new");
         let has_save = |world: &mut World| {
             world.only(&[]);
@@ -225,8 +249,21 @@ fn nor_does_a_phone_that_it_proposes_as_a_guardian() {
                 .any(|it| it.chain.contains(&save.fact))
         };
         assert!(!has_save(&mut world), "{name}, {is_first}");
-        world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
-        assert!(!has_save(&mut world), "{name}, {is_first}");
+        if is_cancelled {
+            world.call(OWNER, |node| node.cancel(removal)).unwrap();
+        } else {
+            world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
+        }
+        assert_eq!(has_save(&mut world), is_cancelled, "{name}, {is_first}");
+    }
+}
+
+/// Leaves the owner's phone no place for a proposal in this epoch.
+fn use_up_proposals(world: &mut World) {
+    for _ in 0..limits::DEVICE_PROPOSALS_MAX {
+        let rotation = world.propose(OWNER, Operation::Rotate);
+        world.run();
+        world.call(OWNER, |node| node.cancel(rotation)).unwrap();
     }
 }
 
@@ -277,9 +314,11 @@ fn a_stolen_device_gets_no_later_save_though_its_own_proposal_beats_the_removal(
             world.put(OWNER, "password", b"new");
             world.wake(&[OWNER, 2, 3, 4, 2, 3]);
             assert_eq!(world.status(3).epoch, Some(1));
-            world.only(&[&[STOLEN], &GUARDIANS[..]].concat());
-            world.run_for(60_000);
-            assert!(!has_read(&mut world, b"new"), "he has read it: {name}, {first:?}");
+            for guardians in [&[][..], &GUARDIANS] {
+                world.only(&[&[STOLEN], guardians].concat());
+                world.run_for(60_000);
+                assert!(!has_read(&mut world, b"new"), "he has read it: {name}, {first:?}");
+            }
         }
     }
 }
@@ -287,9 +326,7 @@ fn a_stolen_device_gets_no_later_save_though_its_own_proposal_beats_the_removal(
 #[test]
 fn nor_does_a_second_stolen_device_whose_removal_waits_behind_the_first() {
     for frames in 0..30 {
-        let mut world = World::unfounded(2, |_| {});
-        world.journal = world.found(OWNER, &[STOLEN, TABLET], &GUARDIANS, 0);
-        world.only(&[&ROSTER[..], &[TABLET]].concat());
+        let mut world = with_a_tablet();
         world.only(&[OWNER]);
         remove(&mut world, TABLET);
         world.run();
@@ -333,12 +370,8 @@ fn nor_does_one_whose_remover_is_behind() {
 #[test]
 fn a_removal_that_cannot_be_proposed_in_this_epoch_holds_no_save_back() {
     let mut world = World::new(1);
-    world.only(&[]);
-    for _ in 0..limits::DEVICE_PROPOSALS_MAX {
-        let rotation = world.propose(OWNER, Operation::Rotate);
-        world.wake(&[OWNER]);
-        world.call(OWNER, |node| node.cancel(rotation)).unwrap();
-    }
+    world.only(&[OWNER]);
+    use_up_proposals(&mut world);
     let removal = remove(&mut world, STOLEN);
     let save = world.put(OWNER, "password", b"new");
     world.wake(&[OWNER, 2, 3, 4, OWNER]);
@@ -346,4 +379,95 @@ fn a_removal_that_cannot_be_proposed_in_this_epoch_holds_no_save_back() {
     assert!(world.acked(OWNER, save));
     world.wake(&[STOLEN]);
     assert!(!has_read(&mut world, b"new"), "he has read it");
+}
+
+/// The tablet seats the second phone again, which is then stolen. Its rotation beats the owner's removal.
+fn assert_reseated_thief_reads_nothing(world: &mut World) {
+    let relays = [NEAR, FAR];
+    let phone = world.enlist(TABLET, Role::Device, &[STOLEN])[0];
+    let addition = world.propose(TABLET, Operation::AddDevice(phone));
+    world.only(&[&ROSTER[1..], &[TABLET]].concat());
+    world.run_for(60_000);
+    assert!(world.done(TABLET, addition));
+    world.only(&[]);
+    let rotation = world.propose(STOLEN, Operation::Rotate);
+    world.wake(&[STOLEN, 2, 3, 4]);
+    let removal = remove(world, STOLEN);
+    world.put(OWNER, "password", b"new");
+    world.wake(&[OWNER, 2, 3, 4, 2, 3]);
+    meet(world, &GUARDIANS, &relays);
+    assert!(world.done(STOLEN, rotation));
+    assert!(!has_read(world, b"new"), "he has read it");
+    meet(world, &ROSTER, &relays);
+    assert!(world.done(OWNER, removal));
+}
+
+fn with_a_tablet() -> World {
+    let mut world = World::unfounded(2, |_| {});
+    world.journal = world.found(OWNER, &[STOLEN, TABLET], &GUARDIANS, 0);
+    world.only(&[&ROSTER[..], &[TABLET]].concat());
+    world
+}
+
+#[test]
+fn nor_does_one_that_was_removed_and_seated_again_while_its_remover_slept() {
+    for first_remover in [TABLET, OWNER] {
+        let mut world = with_a_tablet();
+        world.only(&[first_remover]);
+        world.propose(first_remover, Operation::RemoveDevice(world.peers[STOLEN].key));
+        world.run();
+        world.only(&[&ROSTER[1..], &[TABLET]].concat());
+        world.run_for(60_000);
+        assert_eq!(world.status(STOLEN).phase, Phase::Removed);
+        assert_reseated_thief_reads_nothing(&mut world);
+    }
+}
+
+/// The owner's new key beats her removal, of which the far mailbox hears nothing. Then `saver` changes the password.
+fn assert_new_key_hides_no_removal(mut world: World, saver: usize) -> (World, Head) {
+    world.only(&[]);
+    world.set_online(FAR, false);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.wake(&[OWNER, 2, 3, 4]);
+    remove(&mut world, STOLEN);
+    world.wake(&[OWNER, saver]);
+    let save = world.put(saver, "password", b"new");
+    world.run();
+    world.wake(&[2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    world.set_online(FAR, true);
+    world.only(&GUARDIANS);
+    world.run_for(60_000);
+    meet(&mut world, &[], &[FAR]);
+    assert!(!has_read(&mut world, b"new"), "he has read it");
+    (world, save)
+}
+
+#[test]
+fn nor_does_a_mailbox_that_missed_the_letter_before_the_removers_new_key_won() {
+    let (mut world, save) = assert_new_key_hides_no_removal(World::new(2), OWNER);
+    meet(&mut world, &ROSTER, &[NEAR, FAR]);
+    assert!(world.acked(OWNER, save) && !has_read(&mut world, b"new"));
+}
+
+#[test]
+#[should_panic(expected = "he has read it")]
+fn known_issue_a_third_devices_save_is_kept_from_a_thief_though_the_removers_new_key_wins() {
+    assert_new_key_hides_no_removal(with_a_tablet(), TABLET);
+}
+
+#[test]
+fn a_save_that_waited_for_the_removers_new_key_leaves_though_another_proposal_wins() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.propose(STOLEN, Operation::Rotate);
+    world.wake(&[STOLEN, 2, 3, 4]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.wake(&[OWNER]);
+    remove(&mut world, STOLEN);
+    let save = world.put(OWNER, "password", b"new");
+    world.run_for(600_000);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.acked(OWNER, save) && !has_read(&mut world, b"new"));
 }

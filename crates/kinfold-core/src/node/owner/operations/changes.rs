@@ -215,7 +215,11 @@ impl Owner<'_> {
     }
 
     /// The epoch that ended with `operation`, if one has.
-    fn won_in(&mut self, journal: &Journal, operation: &OpenOperation) -> Result<Option<u64>> {
+    pub(super) fn won_in(
+        &mut self,
+        journal: &Journal,
+        operation: &OpenOperation,
+    ) -> Result<Option<u64>> {
         if matches!(operation.intent, Intent::CancelCompactions) {
             // Each of the owner's devices proposes the last one, in any epoch, and that does for all.
             let open = self.env.vault.own().open.iter().skip_while(|it| it.id != operation.id);

@@ -5,6 +5,7 @@ use crate::node::env::record::{Intent, OpenOperation};
 use crate::node::env::standing::MaySign;
 use crate::node::{Env, Owner};
 use crate::statement::Letter;
+use crate::sync::Removals;
 use crate::{JournalId, PeerKey, Result};
 
 impl Owner<'_> {
@@ -15,6 +16,7 @@ impl Owner<'_> {
     ) -> Result<()> {
         let is_own = self.env.own_journal() == Some(journal.id);
         let Some(device) = self.env.device(journal).filter(|_| is_own) else { return Ok(()) };
+        self.renew_removals(journal, device.seat.phone())?;
         let key_drop = |operation: &OpenOperation| {
             let (phone, removes) = match &operation.intent {
                 Intent::RemoveDevice(phone) => (*phone, true),
@@ -34,9 +36,55 @@ impl Owner<'_> {
         }
         Ok(())
     }
+
+    /// A removal that is still to win must not be taken for an earlier one of the same phone, which has.
+    fn renew_removals(&mut self, journal: &mut Journal, own: PeerKey) -> Result<()> {
+        for (index, operation) in self.env.vault.own().open.clone().iter().enumerate() {
+            let Some(phone) = self.env.removed_by(operation) else { continue };
+            if self.won_in(journal, operation)?.is_some() {
+                continue;
+            }
+            for number in operation.first_epoch()..journal.epoch.number {
+                if journal.removal_by(&mut self.env.rows, number, own)?(phone) {
+                    self.env.vault.own_mut().open[index].chain = number + 2;
+                    journal.queued_removals = self.env.queued_removals(journal.id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A leaving device gets no facts, and so may never catch up. It needs only the commits to remove another.
+    pub(in crate::node) fn remove_while_behind(
+        &mut self,
+        journal: &mut Journal,
+        proof: MaySign,
+    ) -> Result<()> {
+        if !self.env.is_leaving(journal)? {
+            return Ok(());
+        }
+        self.end_removed_seats(journal)?;
+        self.put_urgent_first();
+        while let Some(first) = self.env.vault.own().open.first().cloned()
+            && self.env.removed_by(&first).is_some()
+        {
+            self.advance_change(journal, &first, self.env.device(journal), Some(proof))?;
+            if self.env.vault.own().open.first().is_some_and(|it| it.id == first.id) {
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Env {
+    /// Whether this phone is a device of `journal`, and another has asked for its removal.
+    pub(in crate::node) fn is_leaving(&mut self, journal: &Journal) -> Result<bool> {
+        let is_own = self.own_journal() == Some(journal.id);
+        let Some(device) = self.device(journal).filter(|_| is_own) else { return Ok(false) };
+        Ok(Removals::of(journal, &mut self.rows)?.is_leaving(journal, device.seat.phone()))
+    }
+
     /// This device's removals of other phones from journal `id`, if it has any.
     pub(in crate::node) fn queued_removals(&self, id: JournalId) -> Option<QueuedRemovals> {
         let open = self.vault.own().open.iter().filter(|_| self.own_journal() == Some(id));

@@ -11,7 +11,7 @@ use crate::node::env::record::Intent;
 impl Owner<'_> {
     pub(in crate::node) fn end_removed_seats(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.env.vault.record(journal.id)?;
-        if record.is_behind() || record.seats.len() < 2 {
+        if journal.root.chain < record.chain || record.seats.len() < 2 {
             return Ok(());
         }
         let Some(device) = self.env.device(journal) else { return Ok(()) };
