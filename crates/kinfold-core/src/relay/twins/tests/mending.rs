@@ -230,6 +230,9 @@ fn leave_scraps(trio: &mut Trio, site: Site, people: &People, garble: fn(&mut Aw
     drop(depot);
     trio.start(site);
     trio.fail_read(site, people);
+    // It takes back what it can before any twin has given it a row.
+    let (now, relay) = (trio.now(), trio.relay(site).mailboxes());
+    relay.locked(people.id, |mailbox| mailbox.read_again(relay, now)).unwrap();
 }
 
 #[test]
