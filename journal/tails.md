@@ -7,7 +7,7 @@ A **tail** is the part of a run that goes on past a proven fact. It has the only
 
 ## The rule (R16)
 
-1. Past its share, a phone takes a mailbox's run only if its last fact is proven.
+1. Past its share, a phone takes a mailbox's run only if its last fact is proven, or into its room for tails while it is catching up.
 2. With each question it then says which heads it has proven (`Named`). The mailbox sends what is below those first, and joins no run past them.
 3. In each branch, one stored run at most crosses that line. The mailbox notes those stretches, and tells its members (`BypassesWanted`).
 4. A guardian that holds one replies with its own runs, each under its seat's signature (`Bypass`). The mailbox keeps them for that phone, until it has them or the next commit comes.
@@ -24,6 +24,23 @@ The stretches go ancestors first, so what a mailbox keeps for a phone can always
 **A lost guardian.** Only the mailbox may have a named fact, and only with a tail. Guardians then take over from the closings of those that are left, as after a wipe.
 But the new phone may have taken that tail within its share, and signed a base above it. It gets `BypassesWanted` too, and signs the second base that it already signs when a peer has no room.
 The first base stays on the mailbox, and no guardian can take it. That failed all their wakes in the first build, so it now counts as an orphan does.
+
+## A phone that is catching up
+
+A guardian that has lost its data folder may be the only one that held a fact without its tail, so [nobody could sign the bypass](bugs/wiped-guardian-cannot-refetch-tailed-fact.md).
+While it is behind (R14), a phone therefore also takes a run that only begins with a proven fact. Such tails have a room of 2.25 quotas, a quarter of the largest share, and there are 64 at most.
+The count matters as much as the bytes: a tail of 128 bytes can cost a branch, and a bad relay can put one behind each fact.
+
+A guardian passes these tails on, so they add to the n shares. A wipe already gave the thief a fresh share on that guardian, beside what its vault remembers, and a fresh 64 branches. It now gives him a quarter more bytes and 64 more branches.
+While no guardian has lost data, nothing changes. A bad relay that uses up the room leaves that guardian as it was before this rule.
+
+The model wipes the guardian once the mailbox has its facts. In every case it gets them all back, with no junk but tails, and the other phone then gets them through its bypasses. With no room it fails.
+
+| Option, not built | Verdict |
+| --- | --- |
+| Mailboxes ask for bypasses when a closing or receipt comes, and keep them past the commit | A guardian can be wiped between the two, or before any mailbox has heard from it. Kept bypasses would also outlive the seats that signed them and the bodies that a commit lets go. It has no room that a bad relay could use up, so it may be worth adding. |
+| One tail for each head that the vault remembers | It needs no counter, but misses a tail on such a head's ancestor in another log. |
+| Take the room out of the share while behind | The bound would stay as it was, but an honest journal of over 2.25 quotas could no longer be fetched back from a friend. |
 
 ## The checks
 
@@ -61,5 +78,5 @@ Only the first and the last were built.
 
 - A recovery past the share waits for one more wake of a guardian that holds the tailed facts, and of the phone that lacks them. It takes another for each 32 MiB of bypasses.
 - Guardians of 0.9.0 and of the first release with cells give none. Past the share, a recovery that meets a tail waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
-- A guardian that has lost its data folder, and is past its share again, cannot take back a fact that no other guardian holds and the mailbox has only with a tail. It then needs a new seat, as if the mailbox had been wiped.
+- A guardian that has lost its data folder, and is past its share and its room for tails, cannot take back a fact that no other guardian holds and the mailbox has only with a tail. It then needs a new seat, as if the mailbox had been wiped.
 - A mailbox looks up one more row for each question. It keeps up to 33 MiB for each member and nine newcomers, outside the journal's own bound.

@@ -1,15 +1,16 @@
 # A wiped guardian cannot fetch a fact again that has a tail, and the recovery never ends
 
-Open. **Found by** the tester of removals and recoveries (a model). The case of this name shows it. It came with [bypasses](../tails.md).
+**Found by** the tester of removals and recoveries (a model). The case of this name shows it. It came with [bypasses](../tails.md).
 
-**How it shows.** Two guardians are lost. A thief with the unchanged program fills the other three past their shares, and gives one of them a note that the relays later get only with a tail.
-That guardian closes for the recovery, which commits. Then it loses its data folder. The relays hold every named fact, yet the recovery stays `committed`.
+**How it showed.** Two guardians are lost. A thief with the unchanged program fills the other three past their shares, and gives one of them a note that the relays later get only with a tail.
+That guardian closes for the recovery, which commits. Then it loses its data folder. The relays hold every named fact, yet the recovery stayed `committed`.
 
-**Cause.** Past its share a phone takes no tail. The only phone that could sign a bypass is the one that needs it.
+**Cause.** Past its share a phone took no tail. The only phone that could sign a bypass was the one that needed it.
 
-**Why the rule stays.** This takes a thief, two lost guardians and a third one's data. Without the rule, a thief and a bad relay block a recovery while all five are well.
+**Fix.** A phone that is catching up has a [room for tails](../tails.md#a-phone-that-is-catching-up). It then holds the fact in a run of its own again, and gives the others their bypass.
 
-**Cures to try.** Neither was built, since each changes R16 and needs its model run.
+**Tests.** `a_recovery_ends_though_the_only_guardian_that_had_facts_without_tails_is_wiped`, with whole nodes, and `every_named_fact_passes_though_its_only_guardian_is_wiped` in the model.
 
-- A guardian that is behind takes one tail for each head that its vault remembers. But the fact with the tail may be such a head's ancestor in another log, and the guardian would then hold more than its share of unnamed facts.
-- A guardian gives the bypasses for what it names together with its closing, and mailboxes keep those past the commit.
+**Cost.** After each loss a phone can hold 2.25 quotas more of a thief's facts. One new row counts them. No message changes.
+
+**What is left.** The room can be used up first, by a bad relay or by a thief who leaves more than 64 tails on the way. That guardian then waits as it did before. `known_issue_a_wiped_guardian_gets_its_facts_back_behind_more_than_64_tails` shows it.

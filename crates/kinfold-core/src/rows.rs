@@ -208,7 +208,7 @@ pub(crate) enum Table {
     Laggard = 121,
     /// On a device: what the chunks weigh that end each log which its author has given up.
     Stranded = 122,
-    /// On a phone, by hash: a fact that a guardian is proven to have named, and that has yet to come.
+    /// On a phone, by hash: a fact that a guardian is proven to have named, and that has yet to come. Then what its tails take.
     Proven = 123,
     /// The branches that began past the share of logs, and grow on anyone's word all the same.
     Adopted = 124,

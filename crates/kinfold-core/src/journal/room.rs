@@ -10,6 +10,7 @@
 
 mod branches;
 mod shares;
+mod tails;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,8 @@ pub(crate) struct Admission {
     pub share_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
+    /// The size of the room for tails, which only a phone that is catching up has.
+    pub tail_bytes: u64,
     /// What the node has left for orphans, over all journals.
     pub orphan_bytes: u64,
     /// The size of a recovery's own room for saves.
@@ -93,6 +96,8 @@ pub(super) enum Fit {
     Within(Room),
     /// The same if it is past the replica's share.
     Reserve(Room),
+    /// The same if it has a tail, with what all tails then take.
+    Tailed(Room, u64),
     Nowhere(Verdict),
 }
 
@@ -104,6 +109,7 @@ impl Admission {
         allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
         share_bytes: u64::MAX,
+        tail_bytes: 0,
         orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
         spare_bytes: 0,
@@ -134,7 +140,7 @@ impl Journal {
     pub(super) fn fit(
         &self,
         rows: &mut Rows,
-        run: &Run,
+        (run, ids): (&Run, &[FactId]),
         offer: Offer,
         terms: Admission,
     ) -> Result<Fit> {
@@ -177,6 +183,9 @@ impl Journal {
         if takes_orphan && fits_reserve && fits_share {
             return Ok(Fit::Within(room));
         }
+        if is_needed && let Some(bytes) = self.tails_with(rows, (run, ids), terms.tail_bytes)? {
+            return Ok(Fit::Tailed(used, bytes));
+        }
         let is_unproven = is_needed || (takes_orphan && !fits_share);
         let nowhere = Fit::Nowhere(if is_unproven { Verdict::Unproven } else { Verdict::Full });
         if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
@@ -197,7 +206,7 @@ impl Journal {
         Ok(room.map_or(nowhere, Fit::Within))
     }
 
-    /// Only the last fact of a run is signed, so it is taken whole or not at all. One with a tail needs a bypass.
+    /// Only the last fact of a run is signed, so it is taken whole or not at all. One with a tail needs a bypass, or room for tails.
     pub(super) fn is_known_to_be_named(
         &self,
         rows: &mut Rows,

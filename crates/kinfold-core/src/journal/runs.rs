@@ -57,9 +57,10 @@ impl Journal {
         let grows = after.filter(|_| self.is_tip(after)).map(|tip| tip.branch);
         let (starts_branch, log_room) = (grows.is_none(), self.log_room(rows, log.seat, grows)?);
         let offer = Offer { tenure, starts_branch, log_room, is_new_base, last: last.fact };
-        let (room, is_past_share) = match self.fit(rows, &run, offer, terms)? {
+        let fit = self.fit(rows, (&run, &ids), offer, terms)?;
+        let (room, is_past_share) = match fit {
             Fit::Within(room) => (room, false),
-            Fit::Reserve(room) => (room, true),
+            Fit::Reserve(room) | Fit::Tailed(room, _) => (room, true),
             Fit::Nowhere(_) if terms.from == Giver::Twin => (self.root.room, false),
             Fit::Nowhere(verdict) => return Ok(verdict),
         };
@@ -84,6 +85,9 @@ impl Journal {
         }
         if is_past_share && self.is_proven(rows, ids[0])? {
             self.forget_proofs(rows, &ids)?;
+        }
+        if let Fit::Tailed(_, bytes) = fit {
+            self.note_tails(rows, bytes)?;
         }
         self.root.room = room;
         self.append(rows, run, ids, after, lineage)?;

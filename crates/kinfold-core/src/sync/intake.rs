@@ -210,7 +210,9 @@ impl Intake<'_> {
             Some(phone) => phone.is_behind || self.is_vouched_for(&run),
             None => run.weight_bytes() <= terms.share_bytes && self.is_vouched_for(&run),
         };
-        let terms = Admission { from, owed, ..terms };
+        let is_behind = self.phone.is_some_and(|phone| phone.is_behind);
+        let tail_bytes = if is_behind { quota.tail_bytes() } else { 0 };
+        let terms = Admission { from, owed, tail_bytes, ..terms };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
     }

@@ -158,6 +158,7 @@ impl<'a> Quota<'a> {
                 reserve(beyond_bytes.saturating_mul(ROW_QUOTAS)),
             )
             .min(disk_bytes),
+            tail_bytes: 0,
             orphan_bytes: if is_phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if takes_deletes { spare_bytes } else { 0 },
@@ -166,6 +167,11 @@ impl<'a> Quota<'a> {
             from: Giver::Other,
             owed: false,
         }
+    }
+
+    /// The room for tails of a phone that is catching up.
+    pub fn tail_bytes(&self) -> u64 {
+        Shares::of(self.limits).tail_bytes()
     }
 
     /// `share_bytes`, or less on a phone of which all guardians' shares would take more than half. That always leaves

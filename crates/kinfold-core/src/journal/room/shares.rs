@@ -48,6 +48,11 @@ impl Shares {
         bytes.saturating_add(self.quota_bytes / 8)
     }
 
+    /// What a phone that is catching up takes in tails, past its share. It is a quarter of the largest share.
+    pub fn tail_bytes(self) -> u64 {
+        self.for_holders(self.quota_bytes).saturating_mul(2)
+    }
+
     /// Replaced values of this weight are worth a compaction at once.
     pub fn compaction_bytes(self) -> u64 {
         self.quota_bytes / 64

@@ -139,6 +139,25 @@ fn bypasses_reach_phones_that_are_never_awake_together() {
     assert!(theft.world.done(NEW, recovery), "{:?}", theft.world.operation(NEW, recovery));
 }
 
+#[test]
+fn a_recovery_ends_though_the_only_guardian_that_had_facts_without_tails_is_wiped() {
+    for mut theft in [Theft::with_relays(1), Theft::new(cells::unfounded())] {
+        theft.make_room_for_tails();
+        let guardians @ [first, second, wiped] = [GUARDIANS[0], GUARDIANS[1], GUARDIANS[2]];
+        guardians.chunks(1).for_each(|guardian| theft.fill_guardians(guardian));
+        theft.fill_mailboxes_with_tails(2);
+        let world = &mut theft.world;
+        let recovery = world.recover(NEW, &guardians);
+        for guardian in [first, second, wiped, first, second, wiped] {
+            pass_days(world, 0, &[guardian]);
+        }
+        world.only(&[]);
+        world.peers[wiped].disk.wipe();
+        world.restart(wiped);
+        theft.finish(recovery, &guardians);
+    }
+}
+
 /// The new phone has room for the tail, and so signs a base that the guardians can never take.
 #[test]
 fn a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_lost() {

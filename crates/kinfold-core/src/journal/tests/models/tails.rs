@@ -7,13 +7,15 @@ use itertools::Itertools;
 
 use super::{Broken, require};
 use crate::journal::tests::*;
-use crate::journal::{Bypass, Cut, Supply};
-use crate::limits::Limits;
+use crate::journal::{Admission, Bypass, Cut, Giver, Place, Supply};
+use crate::limits::{GENERATION_BRANCHES_MAX, Limits};
 use crate::sync::{Access, Intake, PhoneTerms, Quota};
 use crate::wire::{Header, Message, Stretch};
 
 const ARRIVES: Broken = "the phone gets every named fact";
 const IS_BOUNDED: Broken = "the phone takes only what the guardian holds";
+const RETURNS: Broken = "a wiped guardian gets back every named fact";
+const TAILS_ONLY: Broken = "a wiped guardian takes no junk but tails";
 
 /// How the thief signs one fact of the log for one replica.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +37,10 @@ enum Rule {
     WithoutNaming,
     /// The phone takes a bad relay's bypasses, as if its key were a guardian's.
     WithoutCheck,
+    /// The guardian loses its data once the mailbox has its facts, and has this room for tails.
+    Wiped {
+        tail_bytes: u64,
+    },
 }
 
 struct Case<'a> {
@@ -53,10 +59,38 @@ fn every_named_fact_passes_whatever_its_tails() {
 }
 
 #[test]
+fn every_named_fact_passes_though_its_only_guardian_is_wiped() {
+    assert_eq!(check(3, Rule::Wiped { tail_bytes: 1 << 20 }), Ok(()));
+}
+
+/// A bad relay has a tail behind each fact, and so a branch for each.
+#[test]
+fn a_wiped_guardian_takes_only_so_many_tails_and_so_many_bytes_of_them() {
+    let (people, tailed) = (&People::new(1), &[Signed::WithTail; 2 * GENERATION_BRANCHES_MAX]);
+    let case = Case { people, rule: Rule::Whole, guardian: tailed, mailbox: tailed, held: 0 };
+    let one_bytes = people.run(0, None, &[], &[0]).0.weight_bytes();
+    for (tail_bytes, tails) in [(1 << 20, GENERATION_BRANCHES_MAX), (3 * one_bytes, 3)] {
+        let mut guardian = case.refetch(&mut case.holder(tailed, 200), tail_bytes);
+        assert_eq!(guardian.journal.fact_ids(&mut guardian.rows).unwrap().len(), 2 * tails);
+    }
+}
+
+#[test]
+#[should_panic = "a wiped guardian gets back every named fact"]
+fn known_issue_a_wiped_guardian_gets_its_facts_back_behind_more_than_64_tails() {
+    let (people, tailed) = (&People::new(1), &[Signed::WithTail; GENERATION_BRANCHES_MAX + 1]);
+    let (rule, guardian) = (Rule::Wiped { tail_bytes: 1 << 20 }, &tailed.map(|_| Signed::Here));
+    let case = Case { people, rule, guardian, mailbox: tailed, held: 0 };
+    let Replica { journal, rows, .. } = &mut case.refetch(&mut case.holder(tailed, 200), 1 << 20);
+    assert!(journal.not_held(rows, &case.runs(guardian, 0).1).unwrap().is_empty(), "{RETURNS}");
+}
+
+#[test]
 fn each_part_of_the_rule_is_needed() {
     assert_eq!(check(2, Rule::WithoutBypasses), Err(ARRIVES));
     assert_eq!(check(2, Rule::WithoutNaming), Err(ARRIVES));
     assert_eq!(check(2, Rule::WithoutCheck), Err(IS_BOUNDED));
+    assert_eq!(check(2, Rule::Wiped { tail_bytes: 0 }), Err(RETURNS));
 }
 
 #[test]
@@ -85,7 +119,7 @@ impl Case<'_> {
         let mut guardian = self.holder(self.guardian, 100);
         let mut mailbox = self.holder(self.mailbox, 101);
         let mut phone = self.holder(&vec![Signed::Here; self.held], 0);
-        let (runs, heads) = self.runs(&vec![Signed::Here; self.guardian.len()], 0);
+        let (_, heads) = self.runs(&vec![Signed::Here; self.guardian.len()], 0);
         let named = &heads[heads.len() - 1..];
         // A full mailbox takes the guardian's named facts, but none of its tails that it can do without.
         for run in runs_for(&guardian.journal, &mut guardian.rows, &mut Cut::default()) {
@@ -95,8 +129,18 @@ impl Case<'_> {
                 assert_eq!(mailbox.run(&run), Verdict::Stored);
             }
         }
-        phone.journal.prove_named(&mut phone.rows, named).unwrap();
-        runs.iter().rev().for_each(|run| phone.journal.take_step(&mut phone.rows, run).unwrap());
+        if let Rule::Wiped { tail_bytes } = self.rule {
+            guardian = self.refetch(&mut mailbox, tail_bytes);
+            let Replica { journal, rows, .. } = &mut guardian;
+            require(journal.not_held(rows, named).unwrap().is_empty(), RETURNS)?;
+            let tailed = self.guardian.iter().chain(self.mailbox);
+            let tails = tailed.filter(|it| matches!(it, Signed::WithTail)).count();
+            require(
+                journal.fact_ids(rows).unwrap().len() <= self.guardian.len() + tails,
+                TAILS_ONLY,
+            )?;
+        }
+        self.trace(&mut phone);
         self.lie_to(&mut phone);
 
         self.fetch(&mut phone, &mut mailbox, named);
@@ -114,6 +158,34 @@ impl Case<'_> {
             |it: &mut Replica| BTreeSet::from_iter(it.journal.fact_ids(&mut it.rows).unwrap());
         require(facts(&mut phone).is_subset(&facts(&mut guardian)), IS_BOUNDED)?;
         require(phone.journal.not_held(&mut phone.rows, named).unwrap().is_empty(), ARRIVES)
+    }
+
+    /// Proves all of the named log to `phone`.
+    fn trace(&self, Replica { journal, rows, .. }: &mut Replica) {
+        let (runs, heads) = self.runs(&vec![Signed::Here; self.guardian.len()], 0);
+        journal.prove_named(rows, &heads[heads.len() - 1..]).unwrap();
+        runs.iter().rev().for_each(|run| journal.take_step(rows, run).unwrap());
+    }
+
+    /// The guardian after a wipe, once its share is full again and it has been offered the mailbox's stored runs.
+    fn refetch(&self, mailbox: &mut Replica, tail_bytes: u64) -> Replica {
+        let mut guardian = self.people.replica();
+        self.trace(&mut guardian);
+        let terms = Admission {
+            room_bytes: 0,
+            share_bytes: 0,
+            tail_bytes,
+            from: Giver::Relay,
+            owed: true,
+            ..Admission::UNLIMITED
+        };
+        let Replica { journal, rows, .. } = mailbox;
+        for (tip, branch) in journal.branches() {
+            for seq in branch.start + 1..=tip.seq {
+                guardian.take(&journal.segment(rows, Place { seq, ..tip }).unwrap().run, terms);
+            }
+        }
+        guardian
     }
 
     /// The runs of the log if it is `signed` so, and the last named head of each.
@@ -137,7 +209,8 @@ impl Case<'_> {
     fn holder(&self, signed: &[Signed], junk: u8) -> Replica {
         let mut replica = self.people.replica();
         let runs = self.runs(signed, junk).0;
-        runs.iter().for_each(|run| assert_eq!(replica.run(run), Verdict::Stored));
+        let owed = Admission { owed: true, ..Admission::UNLIMITED };
+        runs.iter().for_each(|run| assert_eq!(replica.take(run, owed), Verdict::Stored));
         replica
     }
 
