@@ -14,3 +14,5 @@
 In the former expected failure the thief met the mailboxes alone. Now all guardians wake with him, and could bring a mailbox a word that it lacked. To mend it, let him meet the mailboxes alone first.
 
 **Both are strict again.** The first also plays each set-up with a removal that is only in the letter, cancels it, and demands that the newcomer gets the save. In the second the thief meets the mailboxes alone first, and then the guardians too.
+
+**Second reader** (a model): the second is as strict again. The first now catches a set-up in which the newcomer could never get the save, and a shunning that outlasts a cancelled letter. It ends only a removal that was never proposed, so it would still miss a newcomer that stays shunned after a proposed one has ended.

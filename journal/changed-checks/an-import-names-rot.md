@@ -8,3 +8,5 @@
 So they no longer catch a cell that says "caught up" without the save after the import alone, which is the bug that they are named for. To mend them, make the same demand of a wake between the two commands.
 
 **Since this reading,** both cases make that demand of a wake before `--refill` too.
+
+**Second reader** (a model): both are as strict again. Each fails if the tablet's first wake after the import alone succeeds without the save, and makes the same demand after `--refill`.

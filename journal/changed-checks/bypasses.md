@@ -10,3 +10,6 @@
 
 **Second reader** (a model): as strict. The model plays both cases of the test that is gone, as `WithTail` and `BeforeJunk`, and also bounds what the phone takes. The kind of relay that the other one tested no longer exists.
 The model of leaving keeps its property and its four refutations, and has more steps. The old stories keep their seeds, sizes and draws.
+
+**Second reader** (a model): read again after wiped guardians joined the model `tails.rs`. It keeps its cases, both properties and the three refutations, and gains two properties and a refutation. The stories keep their seeds and draws.
+Its set-up now stores each holder's runs as owed ones, in the old cases too. So it no longer notices a holder with unlimited room that refuses such a run when it is not owed. What it demands of the phone is as strict.

@@ -19,3 +19,5 @@
 - The story of the two machines is played with and without the wait.
 - After the second start, both later rows must be in the bin itself.
 - The `nor_does_it_cost…` tests have a phone that uploads nothing meet a new version, and allow no write.
+
+**Second reader** (a model): the story of the two machines and the tests of a new version are as strict again. The test of the rotten leaf is so only after the second start. After the first, one of the two later rows may still be only a scrap, so it does not catch a row that is missing from the bin until then.

@@ -69,3 +69,6 @@ The second request to recover follows only a refusal that names a guardian chang
 
 The old run is back in CI, beside the new one. In a calm, a batch now excuses a value only if a fault may have lost that batch, and no longer because its call has failed.
 Outside a calm the rule is as loose as the reader says, and so is the third point.
+
+**Second reader** (a model): the stage in CI is as strict again, since the old run has its old seed, time and options. The rule for spared values is stricter than it was, and excuses nothing new.
+It is still looser than the manual. A replaced value that shows is not caught beside a batch that the view may lack, whether or not the writer held that batch. In a calm that takes a fault on either phone since the batch began. "Saved again" is unchanged.

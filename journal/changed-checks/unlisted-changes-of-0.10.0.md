@@ -26,3 +26,15 @@
 One promise says more than its journal. A stolen device is to read no later save unless its own removal or addition commits first. [The journal](../a-removal-lasts.md#what-is-left) has a third way: the remover's own new key wins first, and a replica never had its letter.
 
 Since this reading, `a_wait_runs_beside_two_full_disks…` is a plain test again, with its steps unchanged. The cure is in the relay.
+
+## Later changes
+
+**Second reader** (a model): I read the changes to tests, cases, checkers and CI from 3fd6d60c to cff37a36, and ran none. No test was removed, and no seed or time limit has changed. No test that passed has become an expected failure: the new ones are new stories or harder forms of tests that still pass.
+The wait beside two full disks and the model of waits are strict again, as said above. These changes had no page:
+
+| Check | Change | Is it as strict? |
+| --- | --- | --- |
+| `a_relay_that_stays_busy_with_what_a_lost_closer_has_named_delays_a_recovery_by_a_day` | Its 300 s now run as 300 steps of one second. | Its time and demands are the same. But the bound of a million frames holds for each step, so it no longer catches nodes that send more than that over the 300 s and less in each second. |
+| The case `restart-forgets-list-versions.py` | It failed once, and the relay was fixed. It now holds up the relays' tending while both lists arrive. | Stricter for that fault, with the same demands. It no longer plays a tending between the two lists. |
+| The case `jammed-phone-gets-film-twice.sh` | It has left the known issues. | Yes. The jam, the 80 s and the 23 MB are the same. |
+| The tests of chained renames, of a delete of many versions, of a wiped device's wait and of leaving devices | They share helpers with new tests, or demand more. | Yes |
