@@ -244,3 +244,10 @@ The 34 on thefts, data, buckets, pushes, sizes and the other bugs of 0.9.0 passe
 
 Of 271 controls, 268 pass. The others were changed for a rule, and their copies in `tools/cases/` pass:
 [`accept-after-request-blocks-move`](changed-checks/moves.md), [`unseated-phone-cannot-drop-copy`](changed-checks/invites.md) and [`housekeeping-cancels-deletion`](changed-checks/upgrades-and-controls.md).
+
+## At 7bd23392
+
+The suite ran once, from seed 605321755, with two runs that begin on 0.9.0: 211,208 calls amid 4,988 faults. No rule was broken. Of 110 promises, 63 held in the record, 43 have only tests, and 4 were not checked.
+One of the 25 runs still counts as failed: its record had no two settled values of a key, so the lie for "order of values" could not be planted.
+
+All 278 cases of earlier rounds passed. Of the 87 that were found on 1f96463d, `edit-of-pending-edit-leaves-first-value` failed, and `first-init-ignores-lost` could not set up, since no import makes a mailbox current. Its copy in `tools/cases/` passes. No controls were run.

@@ -216,3 +216,12 @@ Later builds ran 10,440 more on cells, and 480 on separate relays. Of those on c
 | `liars` 41017209, on separate relays | [A late closing drops a base](bugs/late-closing-drops-a-receipted-base.md) | **Open,** with an expected failure |
 
 Five of all these were new finds in the code of phones, so further seeds will probably find more. The gate's 1,000 seeds of each kind on one commit are not shown.
+
+## Later gates
+
+The gate of 1,000 seeds of each kind on one commit is still not met.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| ffa99de1 | 100 of each of the 17 kinds from 33000000, and 500 more of the first 12 | 5: [two](bugs/twins-hand-back-a-foreign-mailbox.md), [one of the simulator's own](changed-checks/a-simulated-index-cannot-rot.md), [one](bugs/replaced-note-of-a-wiped-device-stays.md), and `batches` 33000313, where phones kept sending to a full mailbox |
+| 7bd23392 | 150 of each kind from 34000000 | 2, both open: [a relay's limit](bugs/small-relay-passes-its-limit.md) and [a replaced value](bugs/replaced-value-is-never-dropped.md) |

@@ -36,7 +36,7 @@ While no guardian has lost data, nothing changes. A bad relay that uses up the r
 
 The model wipes the guardian once the mailbox has its facts. In every case it gets them all back, with no junk but tails, and the other phone then gets them through its bypasses. With no room it fails.
 
-| Option, not built | Verdict |
+| Option, not taken | Verdict |
 | --- | --- |
 | Mailboxes ask for bypasses when a closing or receipt comes, and keep them past the commit | A guardian can be wiped between the two, or before any mailbox has heard from it. Kept bypasses would also outlive the seats that signed them and the bodies that a commit lets go. It has no room that a bad relay could use up, so it may be worth adding. |
 | One tail for each head that the vault remembers | It needs no counter, but misses a tail on such a head's ancestor in another log. |

@@ -30,6 +30,7 @@ No difference shows. That load is far below a cell's ceiling, which was not meas
 | [Carrying writes over](../carrying-writes-over.md) | Keeping an orphan can need a decision on others first. |
 | Twins notice two machines with one key. | After a crash that closed no connection, a relay waits up to 7 s for its twins. |
 | [A removal lasts](../leaving.md) until it has ended. | Two devices that remove each other get no news until one is gone. |
+| A wiped phone takes a few [tails](../tails.md). | After each loss of its data, it can hold 2.25 quotas more of a thief's facts. |
 | A stolen device attests no wait. | With no relay and one device out of reach, a recovery needs the second yes. |
 | [A slow cell](../a-slow-cell.md) keeps its phones waiting. | A stuck mailbox says `busy` after up to 10 s, where it took 2. A phone that reaches only a relay 1 s from its twins is not served. |
 | The second mailbox shows a question at once. | A question can come twice, and a thief with altered software can double the bounds on visible pushes. |
