@@ -20,6 +20,20 @@ No difference shows. That load is far below a cell's ceiling, which was not meas
 - Every frame counts against one budget.
 - A relay that pushes makes one more small commit for each save, and a phone one more sync in a wake that uploads one.
 
+The later fixes, with `benches/disk_use/run PROGRAM --cells 1` and `relay -- ceiling PROGRAM cores=4`, in turns on an otherwise idle machine. The host disturbed the run with a star.
+
+| | ffa99de1 | 19530284 |
+| --- | --- | --- |
+| Acknowledged facts for each CPU second | 133.3, 130.0, 128.6 | 124.1, 127.7, 94.2* |
+| Saves on time, % | 97.5, 97.2, 97.5 | 97.3, 97.4, 92.7* |
+| The relays' CPU seconds | 46.2, 47.4, 48.0 | 49.8, 48.2, 60.8* |
+| A cell's ceiling, saves a second | 7,171, 5,976, 7,670 | 7,161, 7,121, 7,634 |
+| Saves done at ten times that load | 3,253, 11,108, 3,414 | 4,063, 3,059, 2,197 |
+| Back in time after a burst, s | 5, 4, 5 | 8, 6, 5 |
+
+They cost the main job about 4%, which was not traced. **At ten times its ceiling, a cell did 29 to 57% of that in five of six runs, on both commits.** The target is 80%, and [earlier runs](../ceiling-of-a-cell.md) had met it.
+The one good run was offered 60,000 saves a second, and the others over 70,000.
+
 ## Availability and room
 
 | Fix | Cost |

@@ -7,10 +7,10 @@
 **Cause.** [The completion](earlier-devices-edit-settles-part-of-a-batch.md) adopted the delete, though the put had been dismissed.
 
 **Fix.** A batch is completed only while all its rest are orphans, and none of those vacates its key. The first check alone would miss a discard on a device that is offline.
-The exception is a batch whose settled part has vacated a key already, such as half a swap. There a value has no name without the rest.
+A batch whose settled part had vacated a key, such as half a swap, was at first completed all the same. A further tester lost a value through that (`offline-discard-races-completed-batch`), so the exception is gone.
 
-**Tests.** `a_value_keeps_its_name_if_an_edit_settles_a_part_of_its_rename_and_the_new_name_is_discarded` and `a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half`.
+**Tests.** `a_value_keeps_its_name_if_an_edit_settles_a_part_of_its_rename_and_the_new_name_is_discarded` and `a_value_keeps_its_name_though_the_part_before_its_discarded_rename_has_a_swap`.
 
-**Cost.** The rest of a batch with a delete stays orphans, for the owner to keep.
+**Cost.** The rest of a batch that deletes or moves a value stays orphans, for the owner to keep, as at 1f96463d.
 
-**Left.** By reading: a discard on an offline device can still meet the completion of such a swap, or of one that 1f96463d wrote, whose puts do not say that they vacate.
+**Left.** By reading: a discard on an offline device can still meet the completion of a swap that 1f96463d wrote, whose puts do not say that they vacate.

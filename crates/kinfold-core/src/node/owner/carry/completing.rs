@@ -4,7 +4,7 @@
 //! device adopts it with a base. A thief gains nothing, since he could have put those writes first.
 //!
 //! It adopts no write that vacates its key, since the owner may have dismissed the value's new name on a device that
-//! has yet to say so. Only if the settled part has vacated a key too does a value need the rest to have any name.
+//! has yet to say so.
 
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
@@ -33,22 +33,17 @@ impl Owner<'_> {
         Ok(heads)
     }
 
-    /// Whether each write after `part` and up to `last` is still an orphan, and they put no more values at risk.
+    /// Whether each write after `part` and up to `last` is still an orphan, and none vacates its key.
     fn may_adopt(&mut self, journal: &Journal, part: Place, last: Place) -> Result<bool> {
-        let (mut has_vacated, mut would_vacate) = (false, false);
-        for (place, plain) in self.batch_up_to(journal, last)? {
-            let vacates = Mutation::decode(&plain).is_some_and(|it| it.vacates());
-            if place.seq <= part.seq {
-                has_vacated |= vacates;
-            } else if self.key_at(journal, place)?.is_some()
-                && self.orphan_at(journal, place)?.is_none()
-            {
+        let batch = self.batch_up_to(journal, last)?;
+        for (place, plain) in batch.into_iter().filter(|(place, _)| place.seq > part.seq) {
+            let is_decided =
+                self.key_at(journal, place)?.is_some() && self.orphan_at(journal, place)?.is_none();
+            if is_decided || Mutation::decode(&plain).is_some_and(|it| it.vacates()) {
                 return Ok(false);
-            } else {
-                would_vacate |= vacates;
             }
         }
-        Ok(has_vacated || !would_vacate)
+        Ok(true)
     }
 
     /// Whether the closings of its seat's removal lack the write at `place`, and an edit that knew of no removal has
