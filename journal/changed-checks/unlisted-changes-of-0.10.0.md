@@ -39,4 +39,8 @@ The wait beside two full disks and the model of waits are strict again, as said 
 | The case `jammed-phone-gets-film-twice.sh` | It has left the known issues. | Yes. The jam, the 80 s and the 23 MB are the same. |
 | The tests of chained renames, of a delete of many versions, of a wiped device's wait and of leaving devices | They share helpers with new tests, or demand more. | Yes |
 
-`a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half` is now an expected failure, since [the rule that it showed lost a value](../bugs/completed-batch-deletes-value-whose-rename-was-discarded.md). That has had no second reader.
+`a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half` is now an expected failure, since [the rule that it showed lost a value](../bugs/completed-batch-deletes-value-whose-rename-was-discarded.md).
+
+**Second reader** (a model): weaker. It now expects that a recovery lacks the swapped value under its new name, and at first it passed any other result too. It has since been made to demand today's result.
+The same reader found two more things looser than at ffa99de1. `cut-off-relay-keeps-its-phones` gives the relay about 60 s to send phones elsewhere, where it gave 27, though each wake now has 8 s in place of 30.
+The two cases of an old relay's damaged log no longer show that guardians restore the save without `--refill`.

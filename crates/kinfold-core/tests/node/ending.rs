@@ -874,7 +874,9 @@ fn known_issue_a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_fi
     let swap = swap.map(|(key, value)| KeyEdit::Put(key.into(), value.into()));
     remove_and_edit(&mut world, &swap);
     with_guardians(&mut world, &[OWNER, LAPTOP]);
-    assert_eq!(recovered(&mut world), ["list"], "half of the swap is settled");
+    let values = recovered(&mut world);
+    assert!(values == ["will"] || values == ["list"], "the old name has {values:?}");
+    assert_eq!(values, ["list"], "half of the swap is settled");
 }
 
 #[test]
