@@ -1,7 +1,7 @@
 # A replaced value shows beside the one that replaced it
 - **Promise:** a replaced value does not show, and no settled view goes back.
 - **Found by:** `tools/record_check` at e1ef9b44, with `--seed 623029890 --seconds 180 --with apply,changes,look_ups,serve,kill,large,sites,pause,cut,two_left,two_cells,ages,deletion,clocks,rot,disk --without listen`. The other 22 runs of that set held.
-- **State:** open. It was not traced or repeated, and a seed does not fix the timing. The checker may be what is wrong.
+- **State:** open. This run was not repeated, since a seed does not fix the timing. [A case with the same symptom](edit-of-pending-edit-leaves-first-value.md) has since borne out the guess below.
 
 | Second | On one key |
 | --- | --- |

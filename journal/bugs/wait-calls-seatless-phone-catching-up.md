@@ -6,4 +6,4 @@
 
 **Cure.** `Invited` has its own, which names `devices add`. The command still waits, since the addition may be on its way.
 
-**Open.** Other calls, such as `get`, still answer `Busy::CatchingUp` in that phase. They need a new reason in `Busy`.
+**Other calls,** such as `get`, went on answering `Busy::CatchingUp` in that phase. They now answer `Busy::Invited` (c1ba7b3a), which `a_phone_that_is_only_invited_waits_for_a_seat` tests.
