@@ -32,7 +32,7 @@ The code is in `relay/slip/`, with its models in `tests/` there. The tests on wh
 
 **Rule.** A relay checks every signature in a twin's goods, but applies no quota, and no bound on branches, proposals, closings or the chain.
 Those goods count against what phones may give it later. So a thief places three times the usual amount at most, and the
-[room for a recovery](../../docs/limits.md#disk) allows for that. A relay of a cell never trims a mailbox, and forgets none for being idle.
+[room for a recovery](../../docs/limits.md#disk) allows for that. A relay of a cell never trims a mailbox, and forgets one [only when all three find it idle](../idle-mailboxes-in-cells.md).
 
 **Example.** A thief gives two relays different forks, each up to the bound. Ann's next save follows one of them. With bounds between twins, the other relay would refuse a confirmed save.
 
