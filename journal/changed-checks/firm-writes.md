@@ -55,3 +55,5 @@ The model, `assert_has_values` and the tests of the history are stricter. Two te
 - **The simulator's checker is looser than equality.** It objects to no surplus orphan, and does not ask for the orphan of a pending delete. So it would pass [the orphan of a replaced draft](../testing-firm-copies.md).
 - **`the_end_of_a_copy_does_not_account_for_the_same_value_in_doubt` has no equal.** 0.9.0 can leave that state, and `account_for` still guards against it, but no case makes a further successor from it.
 - **The tests of keeping and discarding what is "in doubt" now use orphans of pending puts.** Those are stored alike but end by another rule. A true doubt is kept only in `placing.rs`, with room to spare.
+
+**Since this reading,** the simulator's checker objects to an orphan whose value the former identity has only as a settled one, or not at all. It still allows the orphan of a pending value that another has replaced.

@@ -6,3 +6,5 @@
 
 **Second reader** (a model): stricter about the old name, and looser in two things. Every read now follows a restart, so it no longer catches a laptop that shows the torn key until it is restarted. And nothing reads the new name during the wait, so a wrong value or another error there would pass.
 To mend it, make the same reads before the restart too, and demand that the new name has no value yet.
+
+**Since this reading,** the reads are made before and after the restart, and the new name must have no value meanwhile.

@@ -496,17 +496,20 @@ fn assert_photo_keeps_a_name(world: &mut World) {
 fn assert_sleeper_waits(world: &mut World) {
     set_metered(world, LAPTOP, true);
     with_guardians(world, &[LAPTOP]);
-    world.restart(LAPTOP);
     let (old, busy) = (Key::from("old"), Some(Error::Busy(Busy::CatchingUp)));
-    for scope in [Scope::Latest, Scope::Settled, Scope::History] {
-        assert_eq!(world.get(LAPTOP, "old", scope).err(), busy);
-        assert_eq!(
-            world.call(LAPTOP, |node| node.list(&old.context, "", None, 9, scope)).err(),
-            busy
-        );
+    for restarts in [false, true] {
+        restarts.then(|| world.restart(LAPTOP));
+        for scope in [Scope::Latest, Scope::Settled, Scope::History] {
+            assert_eq!(world.get(LAPTOP, "old", scope).err(), busy);
+            assert_eq!(
+                world.call(LAPTOP, |node| node.list(&old.context, "", None, 9, scope)).err(),
+                busy
+            );
+            assert_eq!(world.get(LAPTOP, "new", scope).map(|it| it.len()), Ok(0));
+        }
+        assert_eq!(world.call(LAPTOP, |node| node.history(&old, None, 9)).err(), busy);
+        assert_eq!(world.call(LAPTOP, |node| node.changes(None, 9)).err(), busy);
     }
-    assert_eq!(world.call(LAPTOP, |node| node.history(&old, None, 9)).err(), busy);
-    assert_eq!(world.call(LAPTOP, |node| node.changes(None, 9)).err(), busy);
     set_metered(world, LAPTOP, false);
     with_guardians(world, &[LAPTOP]);
     assert_eq!(world.settled(LAPTOP, "new").len(), 1);

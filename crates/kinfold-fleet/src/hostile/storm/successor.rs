@@ -23,6 +23,8 @@ struct Compared {
     /// These two are missing if the device can read only stale data.
     settled: Option<Values>,
     own_pending: Option<Values>,
+    /// The values in the history that are not acknowledged.
+    unsettled: Values,
     shown: Values,
     /// A delete has no value.
     orphans: Vec<Option<Vec<u8>>>,
@@ -82,6 +84,8 @@ impl Compared {
         let (Some(settled), Some(own)) = (&self.settled, &self.own_pending) else { return Ok(()) };
         let is_firm = |value: &&Vec<u8>| settled.contains(value) || own.contains(value);
         ensure!(uncovered.iter().all(is_firm), "shows a value that is not firm");
+        let is_open = |value| self.unsettled.contains(value);
+        ensure!(self.orphans.iter().flatten().all(is_open), "lists a settled value as an orphan");
         ensure!(has_pending || self.shown == *settled, "has other values than the settled ones");
         Ok(())
     }
@@ -102,11 +106,14 @@ fn read_former(node: &mut Node) -> kinfold_core::Result<BTreeMap<Key, Compared>>
     let Ok(in_history) = keys_in_history(node) else { return Ok(keys) };
     for key in in_history {
         let mut own = node.get(&key, Scope::History)?;
+        own.retain(|it| it.state != SaveState::Acknowledged);
+        let unsettled = values(node, &own)?;
         own.retain(is_own_pending);
         let settled = node.get(&key, Scope::Settled)?;
         let compared = keys.entry(key).or_default();
         compared.settled = Some(values(node, &settled)?);
         compared.own_pending = Some(values(node, &own)?);
+        compared.unsettled = unsettled;
     }
     Ok(keys)
 }

@@ -168,10 +168,7 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
     ) -> Result<Vec<ParkedWrite>> {
-        if self.listed_catalog(journal)?.is_none() {
-            return Ok(Vec::new());
-        }
-        let mut puts = self.unreplaced(journal, key, Some(Scope::Latest))?;
+        let mut puts = self.last_parked(journal, key)?;
         puts.retain(|write| write.bytes.is_some());
         Ok(puts)
     }
@@ -182,12 +179,16 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
     ) -> Result<Vec<ParkedWrite>> {
+        let mut deletes = self.last_parked(journal, key)?;
+        deletes.retain(|write| write.bytes.is_none());
+        Ok(deletes)
+    }
+
+    fn last_parked(&mut self, journal: &Journal, key: &Key) -> Result<Vec<ParkedWrite>> {
         if self.listed_catalog(journal)?.is_none() {
             return Ok(Vec::new());
         }
-        let mut deletes = self.unreplaced(journal, key, Some(Scope::Latest))?;
-        deletes.retain(|write| write.bytes.is_none());
-        Ok(deletes)
+        self.unreplaced(journal, key, Some(Scope::Latest))
     }
 
     /// How safe `save` is, if it is this phone's own and is parked whole.
