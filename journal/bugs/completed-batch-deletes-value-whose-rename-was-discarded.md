@@ -13,4 +13,4 @@ A batch whose settled part had vacated a key, such as half a swap, was at first 
 
 **Cost.** The rest of a batch that deletes or moves a value stays orphans, for the owner to keep, as at 1f96463d.
 
-**Left.** By reading: a discard on an offline device can still meet the completion of a swap that 1f96463d wrote, whose puts do not say that they vacate.
+**Later.** [The discard itself](old-edit-settles-refill-of-discarded-rename.md) now keeps the value, also for a swap that 1f96463d wrote, and half a swap is completed again.

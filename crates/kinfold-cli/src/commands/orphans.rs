@@ -137,7 +137,8 @@ impl Orphans {
                  later orphan or a newer value, or discard the orphans of that key first. \
                  A key that has several values, has orphans in no known order, has just \
                  changed or has lost a put of its batch needs a `put` or a `delete`, and then --discard if \
-                 any orphan is left",
+                 any orphan is left. The new name of a moved value is discarded only while its old name \
+                 has just one value: otherwise --keep it",
                 Vec::from_iter(left.iter().take(NAMED_KEYS_MAX).map(|it| format!("\"{}\"", it.name))).join(", ")
             )));
         }

@@ -3,12 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
-use super::owner::values::body::Value;
-use super::owner::values::index::distinct_puts;
-use super::owner::values::write::Lost;
-use super::owner::values::writes::Write;
 use crate::journal::Journal;
-use crate::{Error, Head, Key, Lane, Orphan, Result};
+use crate::{Error, Head, Key, Orphan, Result};
 
 impl Node {
     /// Lets this phone's pending saves become orphans if its open request to recover wins, where
@@ -45,7 +41,7 @@ impl Node {
     /// Makes the put or delete of `orphan` again, as a save of this device, and with it the rest of its batch. It is a
     /// conflict if a later orphan or a newer value has replaced a part of that: decide on that key first.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
-        self.reading(|node, journal| match node.beside_orphan(journal, orphan) {
+        self.reading(|node, journal| match node.check_orphan(journal, orphan) {
             Err(Error::Conflict) => {
                 node.owner().kept_along(journal, orphan)?.ok_or(Error::Conflict)
             }
@@ -64,43 +60,30 @@ impl Node {
         chosen: &BTreeSet<Key>,
     ) -> Result<BTreeMap<Key, Head>> {
         self.reading(|node, journal| {
-            node.beside_orphan(journal, orphan)?;
+            node.check_orphan(journal, orphan)?;
             node.owner().keep(journal, orphan, |key| chosen.contains(key))
         })
     }
 
     /// Saves again the value that the key has without its orphans, or deletes the key if it has
-    /// none. A removed device's orphans stay in its history. A key with several values is a
-    /// conflict, since any save would replace them all.
+    /// none. A removed device's orphans stay in its history. A value that they had moved here is saved
+    /// again under its old name. It is a conflict if either key has several values, since any save
+    /// would replace them all, or if that value has lost its old name already.
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
-            let current = node.beside_orphan(journal, orphan)?;
-            let saved = current.map(|it| node.save_as_it_is(journal, &orphan.key, &it));
-            let saved = saved.transpose()?;
+            let is_shown = node.check_orphan(journal, orphan)?;
+            let saved = is_shown.then(|| node.owner().discard(journal, &orphan.key)).transpose()?;
             saved.or(node.owner().end_doubts(journal, &orphan.key, None)?).ok_or(Error::Conflict)
         })
     }
 
-    fn save_as_it_is(
-        &mut self,
-        journal: &mut Journal,
-        key: &Key,
-        current: &[Write],
-    ) -> Result<Head> {
-        match &distinct_puts(journal, current)[..] {
-            [] => self.owner().write_mutation(journal, key, Lane::Main, Value::Deleted, Lost::Keep),
-            [only] => self.owner().write_again(journal, key, only.place, Lost::Keep),
-            _ => Err(Error::Conflict),
-        }
-    }
-
-    /// The current writes of the orphan's key, unless all its orphans are values in doubt (R20),
-    /// which do not stand beside those. It must still be an orphan.
-    fn beside_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<Option<Vec<Write>>> {
-        let (current, shown) = self.owner().split_orphans(journal, &orphan.key)?;
+    /// Fails unless it is still an orphan. Says whether its key has any besides values in doubt (R20),
+    /// which do not stand beside the current ones.
+    fn check_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<bool> {
+        let (_, shown) = self.owner().split_orphans(journal, &orphan.key)?;
         let doubted = self.owner().doubted_of(journal, &orphan.key)?;
         match shown.iter().chain(&doubted).any(|it| it.save == orphan.save) {
-            true => Ok((!shown.is_empty()).then_some(current)),
+            true => Ok(!shown.is_empty()),
             false => Err(Error::Conflict),
         }
     }

@@ -851,24 +851,118 @@ fn a_value_keeps_its_name_though_the_part_before_its_discarded_rename_has_a_swap
     assert_will_outlasts_a_discard(world);
 }
 
+/// The second device keeps or discards the orphan of `name`.
+fn decide(
+    world: &mut World,
+    name: &str,
+    choose: fn(&mut Node, &Orphan) -> Result<Head>,
+) -> Result<Head> {
+    world.call(SECOND, |node| {
+        let orphan = node.orphans_of(&name.into())?.pop().expect("an orphan");
+        choose(node, &orphan)
+    })
+}
+
 fn assert_will_outlasts_a_discard(mut world: World) {
     // The second device gets the batch before any guardian has settled the edit, and then acts alone.
     with_guardians(&mut world, &[SECOND]);
     meet(&mut world, &[SECOND, LAPTOP]);
-    let discard = |node: &mut Node| {
-        let orphans = node.orphans(None, 9)?;
-        node.discard_orphan(orphans.iter().find(|it| it.key.name == "new").expect("an orphan"))
-    };
-    world.call(SECOND, discard).unwrap();
+    decide(&mut world, "new", Node::discard_orphan).unwrap();
     with_guardians(&mut world, &[OWNER, LAPTOP]);
     with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
     assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
     assert_eq!(recovered(&mut world), ["will"]);
 }
 
+fn put(key: &str, value: &[u8]) -> KeyEdit {
+    KeyEdit::Put(key.into(), value.into())
+}
+
+/// The second device has the tablet's `batches` as orphans. The laptop has edited a later index, which will settle them.
+fn with_orphans_that_will_settle(will: &[u8], batches: &[Vec<KeyEdit>]) -> World {
+    let mut world = with_a_shared(will);
+    set_guardians_metered(&mut world, false);
+    world.put(OWNER, "other", b"list");
+    with_guardians(&mut world, &DEVICES);
+    for batch in batches {
+        world.call(TABLET, |node| node.apply(batch, &[])).unwrap();
+    }
+    meet(&mut world, &[TABLET, SECOND]);
+    // It is in the same lane as they are.
+    remove_and_edit(&mut world, &[put("index", &[will, b"'s index"].concat())]);
+    with_guardians(&mut world, &[SECOND]);
+    world
+}
+
 #[test]
-#[should_panic(expected = "half of the swap is settled")]
-fn known_issue_a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half() {
+fn a_value_keeps_its_old_name_if_its_move_settles_after_the_new_name_was_discarded() {
+    let delete = |key: &str| KeyEdit::Delete(key.into());
+    let moves = [
+        vec![will_renamed().into()],
+        vec![vec![put("new", b"will"), put("old", b"fresh")]],
+        vec![vec![put("new", b"will"), put("other", b"fresh"), put("old", b"list")]],
+        vec![vec![put("step", b"will"), delete("old")], vec![put("new", b"will"), delete("step")]],
+        vec![vec![put("old", b"edit")], vec![put("new", b"edit"), delete("old")]],
+        vec![will_renamed().into(), vec![put("new", b"edit")], vec![put("old", b"fresh")]],
+    ];
+    for (case, batches) in moves.iter().enumerate() {
+        let mut world = with_orphans_that_will_settle(b"will", batches);
+        decide(&mut world, "new", Node::discard_orphan).unwrap();
+        with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
+        assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
+        assert_eq!(world.settled(OWNER, "new").len(), 0);
+        assert!(recovered(&mut world).contains(&"will".into()), "case {case}");
+    }
+}
+
+#[test]
+fn the_other_half_of_a_discarded_swap_stays_an_orphan_that_cannot_be_kept() {
+    let swap = vec![put("other", b"will"), put("old", b"list")];
+    let mut world = with_orphans_that_will_settle(b"will", &[swap]);
+    decide(&mut world, "other", Node::discard_orphan).unwrap();
+    with_guardians(&mut world, &[SECOND]);
+    assert_eq!(shown(&mut world, SECOND, Scope::Latest), ["will", "list"]);
+    assert_eq!(decide(&mut world, "old", Node::keep_orphan), Err(Error::Conflict));
+    decide(&mut world, "old", Node::discard_orphan).unwrap();
+    with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
+    assert_eq!(world.settled(OWNER, "other"), [b"list"]);
+    assert_eq!(recovered(&mut world), ["will"]);
+}
+
+#[test]
+fn the_discard_of_a_new_name_settles_only_behind_the_large_value_under_the_old_one() {
+    for names in [&["new"][..], &["old", "new"]] {
+        let rename = vec![put("new", &large("will")), KeyEdit::Delete("old".into())];
+        let mut world = with_orphans_that_will_settle(&large("will"), &[rename]);
+        for name in names {
+            decide(&mut world, name, Node::discard_orphan).unwrap();
+        }
+        set_guardians_metered(&mut world, true);
+        with_guardians(&mut world, &[SECOND]);
+        set_guardians_metered(&mut world, false);
+        with_guardians(&mut world, &[OWNER, LAPTOP]);
+        let left = ["old", "new"].map(|it| world.settled(OWNER, it));
+        assert_eq!(left.concat(), [large("will")], "after the discard of {names:?}");
+    }
+}
+
+#[test]
+fn the_last_name_of_an_acknowledged_value_is_not_discarded() {
+    let mut world = with_a_shared(b"will");
+    set_guardians_metered(&mut world, false);
+    let batch = [put("old", b"fresh"), put("index", b"1"), put("page", b"2"), put("new", b"will")];
+    remove_and_edit(&mut world, &batch);
+    // No batch is completed once a part of its rest has been decided.
+    with_guardians(&mut world, &[SECOND]);
+    world.put(LAPTOP, "page", b"own");
+    with_guardians(&mut world, &[SECOND, LAPTOP]);
+    assert_eq!(settled(&mut world, SECOND), ["fresh"]);
+    assert_eq!(decide(&mut world, "new", Node::discard_orphan), Err(Error::Conflict));
+    decide(&mut world, "new", Node::keep_orphan).unwrap();
+}
+
+#[test]
+fn a_removed_devices_swap_is_completed_if_an_edit_has_settled_its_first_half() {
     let mut world = with_a_shared(b"will");
     set_guardians_metered(&mut world, false);
     world.put(OWNER, "index", b"list");

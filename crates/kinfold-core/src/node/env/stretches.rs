@@ -73,6 +73,12 @@ impl Spare {
         Self { value, batch: Head { fact: FactId::default(), ..value } }
     }
 
+    /// The same for an orphan that would have ended the value which is saved again beside it.
+    pub fn undecided(orphan: Head) -> Self {
+        let Self { value, batch } = Self::for_good(orphan);
+        Self { value, batch: Head { seq: batch.seq.saturating_add(1), ..batch } }
+    }
+
     /// The empty ranges by which a list has it.
     pub fn listed(self) -> [Stretch; 2] {
         [(1, self.value), (2, self.batch)]

@@ -4,7 +4,7 @@
 //! device adopts it with a base. A thief gains nothing, since he could have put those writes first.
 //!
 //! It adopts no write that vacates its key, since the owner may have dismissed the value's new name on a device that
-//! has yet to say so.
+//! has yet to say so. Only if the settled part has taken a value's old name does it need the rest at any rate.
 
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
@@ -33,17 +33,27 @@ impl Owner<'_> {
         Ok(heads)
     }
 
-    /// Whether each write after `part` and up to `last` is still an orphan, and none vacates its key.
+    /// Whether each write after `part` and up to `last` is still an orphan, and none vacates its key unless one has
+    /// the last name of a value.
     fn may_adopt(&mut self, journal: &Journal, part: Place, last: Place) -> Result<bool> {
-        let batch = self.batch_up_to(journal, last)?;
+        let (batch, mut puts, mut vacates) = (self.batch_up_to(journal, last)?, Vec::new(), false);
         for (place, plain) in batch.into_iter().filter(|(place, _)| place.seq > part.seq) {
-            let is_decided =
-                self.key_at(journal, place)?.is_some() && self.orphan_at(journal, place)?.is_none();
-            if is_decided || Mutation::decode(&plain).is_some_and(|it| it.vacates()) {
-                return Ok(false);
+            match self.orphan_at(journal, place)? {
+                Some((_, write)) => puts.extend(write.bytes.map(|it| (write.head(journal), it))),
+                None if self.key_at(journal, place)?.is_some() => return Ok(false),
+                None => {}
+            }
+            vacates |= Mutation::decode(&plain).is_some_and(|it| it.vacates());
+        }
+        if !vacates {
+            return Ok(true);
+        }
+        for put in puts {
+            if self.old_names(journal, put)?.iter().any(|it| it.is_vacated) {
+                return Ok(true);
             }
         }
-        Ok(true)
+        Ok(false)
     }
 
     /// Whether the closings of its seat's removal lack the write at `place`, and an edit that knew of no removal has

@@ -156,7 +156,12 @@ impl Owner<'_> {
     }
 
     /// Whether two puts can be read, and have the same contents.
-    fn have_same_value(&mut self, journal: &Journal, one: &Head, other: &Head) -> Result<bool> {
+    pub(super) fn have_same_value(
+        &mut self,
+        journal: &Journal,
+        one: &Head,
+        other: &Head,
+    ) -> Result<bool> {
         let mut index = 0;
         loop {
             match (self.chunk(journal, one, index), self.chunk(journal, other, index)) {

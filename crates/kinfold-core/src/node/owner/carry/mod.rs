@@ -7,6 +7,7 @@
 //!   value to it.
 
 mod completing;
+mod discarding;
 mod keeping;
 mod repeating;
 mod reseated;

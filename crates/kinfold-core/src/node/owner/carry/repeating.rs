@@ -74,32 +74,18 @@ impl Owner<'_> {
         lost: Lost,
         (mut lane, small): (Lane, Small),
     ) -> Result<(BTreeMap<Key, Head>, Lane)> {
-        let (seat, mut words) = (self.writer(journal)?.number, Vec::new());
+        let mut words = Vec::new();
         for key in group.words() {
             match tied.words.get(key) {
                 Some(word) => words.push((key, word, self.open_save(journal, &word.save)?.1)),
-                None => {
-                    let mut pending = self.newest(journal, key)?;
-                    pending.retain(|it| !journal.root.settled.has(it.place));
-                    let logs = pending.iter().map(|it| it.head(journal).log);
-                    lane =
-                        logs.filter(|it| it.seat == seat).map(|it| it.lane).fold(lane, Lane::max);
-                }
+                None => lane = lane.max(self.pending_lane(journal, key)?),
             }
         }
         let mut parts = Vec::new();
         for &(key, &Word { save, vacates, ref stranded, stands_in_for }, ref plain) in &words {
-            let (value, kept) = Mutation::decode(plain).ok_or_else(gone)?.into_kept();
-            let (value, before) = match (value.bytes(), value) {
-                (Some(bytes), Value::Whole(whole)) if !small.is_chunked(bytes) => {
-                    (Some(whole), None)
-                }
-                (Some(bytes), _) => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
-                (None, _) => (None, None),
-            };
             let mut spares = self.spares_for(journal, key, stranded)?;
             spares.extend(stands_in_for.map(Spare::for_good));
-            parts.push(Part { key, value, before, lost, vacates, spares, kept });
+            parts.push(Part { vacates, spares, ..part_of((key, save), plain, small, lost)? });
         }
         parts.sort_by_key(|it| it.value.is_none());
         let saves = match &words[..] {
@@ -113,6 +99,14 @@ impl Owner<'_> {
         };
         let lane = saves.iter().map(|it| it.log.lane).fold(lane, Lane::max);
         Ok((parts.iter().map(|it| it.key.clone()).zip(saves).collect(), lane))
+    }
+
+    /// The first lane in which a write descends from all that this device has pending of `key`.
+    pub(super) fn pending_lane(&mut self, journal: &Journal, key: &Key) -> Result<Lane> {
+        let (seat, mut pending) = (self.writer(journal)?.number, self.newest(journal, key)?);
+        pending.retain(|it| !journal.root.settled.has(it.place));
+        let logs = pending.iter().map(|it| it.head(journal).log);
+        Ok(logs.filter(|it| it.seat == seat).map(|it| it.lane).fold(Lane::Main, Lane::max))
     }
 
     /// What the next write of `key` needs so that the `stranded` values stay, and their twins too (R20).
@@ -170,4 +164,20 @@ impl Owner<'_> {
         }
         self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, kept)
     }
+}
+
+/// The part that repeats the `save` of `key`, which has that `plain` text.
+pub(super) fn part_of<'a>(
+    (key, save): (&'a Key, Head),
+    plain: &'a [u8],
+    small: Small,
+    lost: Lost,
+) -> Result<Part<'a>> {
+    let (value, kept) = Mutation::decode(plain).ok_or_else(gone)?.into_kept();
+    let (value, before) = match (value.bytes(), value) {
+        (Some(bytes), Value::Whole(whole)) if !small.is_chunked(bytes) => (Some(whole), None),
+        (Some(bytes), _) => (Some(&[][..]), Some(Chunks::Saved { save, bytes })),
+        (None, _) => (None, None),
+    };
+    Ok(Part { key, value, before, lost, vacates: false, spares: Vec::new(), kept })
 }

@@ -7,6 +7,7 @@ use super::ties::{Group, Tie, groups};
 use crate::journal::Journal;
 use crate::limits::BATCH_KEYS_MAX;
 use crate::node::Owner;
+use crate::node::env::stretches::Spare;
 use crate::node::owner::successor::origin::SaveId;
 use crate::node::owner::values::ending::Target;
 use crate::node::owner::values::writes::{Write, visit_older};
@@ -120,8 +121,15 @@ impl Owner<'_> {
             || !self.parked_vacating(journal, key, search.seat)?.is_empty()
         {
             for value in self.values_without(journal, key, search.seat)? {
-                let movers =
+                let mut movers =
                     self.movers_in_seat(journal, key, &value.target(journal), search.seat)?;
+                // It stands for a value that they have moved to a name which was [discarded](super::discarding).
+                if value.spares().any(|it| it == Spare::undecided(save)) {
+                    movers = self.parked_vacating(journal, key, search.seat)?;
+                    for branch in self.vacating(journal, key, search.seat)? {
+                        movers.extend(branch.iter().map(|it| it.head(journal)));
+                    }
+                }
                 search.moved.extend(value.bytes.filter(|_| !movers.is_empty()));
                 writes.extend(movers);
             }

@@ -58,8 +58,7 @@ rounds("ann", count=2)
 show("before:", "ann")
 need(values("ann", "will2", states=True) == [("precious", "orphaned")], "the orphans")
 k("ann", *os.environ.get("ACT", "orphans --discard will2").split())
-if True:
-    rounds("ann", count=2)
+rounds("ann", count=2)
 show("discarded:", "ann")
 rounds("laptop", "desk")  # Ann's phone is offline meanwhile.
 show("desk:", "desk")
