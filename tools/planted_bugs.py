@@ -364,7 +364,9 @@ BUGS: dict[str, list[Edit]] = {
     "changes-misses-parked-orphans": [
         Edit("node/owner/values/changes.rs", "self.digest_of_parked(journal)?", "0")
     ],
-    "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
+    "discard-drops-a-value": [
+        Edit("node/owner/carry/discarding.rs", "puts.len() > 1", "puts.len() > 99")
+    ],
     "second-copy-ignored": [
         Edit("node/env/second_copy.rs", "if !has_first && let", "if has_first && let")
     ],
