@@ -42,6 +42,6 @@ It fails if the word goes with its epoch, if the rule gives way, or if any of th
 ## What is left
 
 - A thief whose removal of the remover wins, or whose addition of another phone does, reads all. Nobody can tell that from an owner who defends herself.
-- If the remover's own new key wins first, its letter goes with the old seat. Replicas that had it remember it. One that never had it gives facts until the remover has woken in the new seat. So [the remover's own saves wait](bugs/removers-new-key-lets-thief-read.md), but not a third device's.
-  To withhold facts from everyone for that time would stop take-overs, and so recoveries, if the remover is lost.
+- If the remover's own new key wins first, its letter goes with the old seat. Replicas that had it remember it. One that never had it gives facts until the remover has woken in the new seat. So [the remover's own saves wait](bugs/removers-new-key-lets-thief-read.md), and the others [echo its letter](bugs/third-devices-save-reaches-thief.md).
+  That leaves a letter which only mailboxes have had.
 - Earlier releases pass the letter on, and heed only the proposal or nothing.

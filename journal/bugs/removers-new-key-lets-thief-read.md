@@ -6,4 +6,4 @@
 - **Fix:** a device with an open removal gives no facts while its own new key is proposed. When the epoch has ended it says its letter from the seat that it then has, and the saves follow. A removal goes to the front of the queue, so the key is not proposed again before it.
 - **Tests:** `nor_does_a_mailbox_that_missed_the_letter_before_the_removers_new_key_won`, `a_save_that_waited_for_the_removers_new_key_leaves_though_another_proposal_wins`, and the case of this name.
 - **Cost:** in that one epoch the device's saves stay on it, and its `sync` does not succeed.
-- **Left:** a third device's save still goes that way: `known_issue_a_third_devices_save_is_kept_from_a_thief_though_the_removers_new_key_wins`. The cure to try is to keep and pass on the old seat's letter until the new seat has woken.
+- **Its twin:** [a third device's save](third-devices-save-reaches-thief.md) went the same way.

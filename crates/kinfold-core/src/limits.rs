@@ -335,6 +335,8 @@ pub const MOVE_PARTITIONS_MAX: usize = 256;
 pub const LAYOUT_NAME_BYTES_MAX: usize = 30;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
+/// The other devices' removals that one letter echoes. They fit [`LETTER_BYTES_MAX`] beside its own.
+pub(crate) const ECHOES_MAX: usize = DEVICES_MAX * (OPERATIONS_MAX + DEVICES_MAX);
 /// The operations that need no yes which each generation may have once its chain is half full.
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 /// How long a guardian waits for a mailbox that does not answer.

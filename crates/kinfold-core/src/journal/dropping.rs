@@ -1,27 +1,32 @@
 //! Which devices' keys are on their way out. A look-up doubts those, and a leaving device gets no facts (R11).
 //!
 //! A proposal ends with its epoch, and its device may sleep for long before it makes it again. So each
-//! device also says in a letter which keys its open operations will drop.
+//! device also says in a letter which keys its open operations will drop. That letter goes with its seat, so the other
+//! devices and the guardians *echo* the removals of one that is getting a new key.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
-use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
+use crate::limits::{DEVICES_MAX, ECHOES_MAX, OPERATIONS_MAX};
 use crate::proposal::{Change, Motion};
 use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Letter, Section, Slot, Topic};
 use crate::{Hash, PeerKey, Result, Role};
 
-/// A device's open operations that drop a key.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Dropping(pub Vec<KeyDrop>);
+pub(crate) struct Dropping {
+    /// Its device's open operations that drop a key.
+    pub drops: Vec<KeyDrop>,
+    pub echoes: BTreeSet<Echo>,
+}
 
 impl Letter for Dropping {
     const TOPIC: Topic = Topic::DROPPING;
-    const AUTHORS: &[Role] = &[Role::Device];
+    const AUTHORS: &[Role] = &[Role::Device, Role::Guardian];
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -31,6 +36,15 @@ pub(crate) struct KeyDrop {
     pub removes: bool,
     /// The epoch in which that was asked for, or the one after its device last won that phone's removal.
     pub since: u64,
+}
+
+/// Another device's removal. It counts while that device has yet to wake in its new seat.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    by: PeerKey,
+    of: PeerKey,
+    /// The first epoch of that seat.
+    joined: u64,
 }
 
 /// The removals of other phones that a device has in its vault.
@@ -47,14 +61,16 @@ pub(crate) struct Removal {
     pub of: PeerKey,
     /// The proposal or letter that says so, unless that has gone with an earlier seat.
     pub said: Option<Item>,
+    /// The first epoch of the remover's new seat, if its letter has gone for that or is about to.
+    reseated: Option<u64>,
 }
 
 /// The removals that were last worked out, since each run that is passed on asks for them.
 #[derive(Default)]
 pub(super) struct KnownRemovals(RefCell<Option<(Grounds, Vec<Removal>)>>);
 
-/// What removals follow from: the roster's state, the sum of the proposals and letters, and how many
-/// devices have woken in their seats.
+/// What removals follow from: the roster's state, the sum of the proposals, letters and revocations, and how
+/// many devices have woken in their seats.
 type Grounds = (Hash, u64, usize);
 
 impl Journal {
@@ -64,12 +80,13 @@ impl Journal {
             return Ok(known);
         }
         let mut open = self.removals_in_letters(rows)?;
+        open.extend(self.removals_in_echoes(rows, &open)?);
         for said in self.statements(rows, Section::of(self.epoch.number), Kind::Proposal)? {
             if let Body::Proposal(proposal) = &said.body
                 && let Some(of) = proposal.removed_phone(&self.epoch)
                 && let Some(by) = self.epoch.device(said.author).map(|it| it.seat.phone())
             {
-                open.push(Removal { by, of, said: self.item(rows, said.slot())? });
+                open.push(Removal { by, of, said: self.item(rows, said.slot())?, reseated: None });
             }
         }
         self.known_removals.0.replace(Some((self.grounds_of_removals(), open.clone())));
@@ -82,17 +99,27 @@ impl Journal {
         known.as_ref().filter(|it| it.0 == self.grounds_of_removals()).map(|it| it.1.clone())
     }
 
-    /// Whether this device has queued a removal that its letter lacks, or whose letter may go with its seat
+    /// What the phone `own` has to echo.
+    pub fn echoes_of(&self, rows: &mut Rows, own: PeerKey) -> Result<BTreeSet<Echo>> {
+        let others = self.removals(rows)?.into_iter().filter(|it| ![it.of, own].contains(&it.by));
+        let echo = |Removal { by, of, reseated, .. }| Some(Echo { by, of, joined: reseated? });
+        // The leaving device keeps nothing from itself.
+        Ok(others.filter(|it| it.of != own).filter_map(echo).take(ECHOES_MAX).collect())
+    }
+
+    /// Whether this device's letter lacks a removal that it has queued or has to echo, or may go with its seat
     /// when this epoch ends. A peer could then get a later save without hearing of it.
     pub fn has_unsaid_removal(&self, rows: &mut Rows) -> Result<bool> {
         let Some(queued) = &self.queued_removals else { return Ok(false) };
         let Some(device) = self.epoch.device_on(queued.by) else { return Ok(false) };
+        let echoes = self.echoes_of(rows, queued.by)?;
+        if queued.drops.is_empty() && echoes.is_empty() {
+            return Ok(false);
+        }
         let said = self.letter::<Dropping>(rows, device.seat.key, None)?.unwrap_or_default();
-        let poll = self.poll(rows)?;
-        let replaces_key = poll.made_by(device.seat.key).any(|(_, it)| {
-            matches!(it.change(), Some(Change::SeatDevice(seat, _)) if seat.phone() == queued.by)
-        });
-        Ok(replaces_key || queued.drops.iter().any(|it| !said.0.contains(it)))
+        Ok(!echoes.is_subset(&said.echoes)
+            || queued.drops.iter().any(|it| !said.drops.contains(it))
+            || (!queued.drops.is_empty() && self.has_proposed_new_key(rows, device)?))
     }
 
     /// Tells whether epoch `number` ended with a proposal of the phone `by` that removed or barred a given phone.
@@ -119,7 +146,7 @@ impl Journal {
         }
         let mut drops = Vec::new();
         for device in &epoch.devices {
-            drops.extend(self.dropping_by(rows, device)?.0);
+            drops.extend(self.dropping_by(rows, device)?.drops);
         }
         // In its first epoch, a new key counts only once it has its approvals.
         Ok(epoch.devices.iter().any(|device| {
@@ -131,15 +158,11 @@ impl Journal {
 
     /// What `device` has last said. Its earlier seat speaks for it until it has woken in this one.
     pub fn dropping_by(&self, rows: &mut Rows, device: &Device) -> Result<Dropping> {
-        let seat = device.seat.key;
-        if let Some(said) = self.letter(rows, seat, None)? {
-            return Ok(said);
-        }
-        if self.item(rows, Slot::new(0, Kind::Challenge, seat, 0))?.is_some() {
-            return Ok(Dropping::default());
-        }
-        let inherited = (device.joined > 0).then(|| rows.get(&self.inherited_key(device)));
-        Ok(inherited.transpose()?.flatten().unwrap_or_default())
+        let said = match self.has_yet_to_wake(rows, device)? {
+            true => rows.get(&self.inherited_key(device))?,
+            false => self.letter(rows, device.seat.key, None)?,
+        };
+        Ok(said.unwrap_or_default())
     }
 
     /// Call it as the `old` epoch ends, while its letters are there. A letter goes with its seat, but a
@@ -153,7 +176,7 @@ impl Journal {
             };
             rows.delete(&self.inherited_key(before))?;
             if let Some(device) = self.epoch.device_on(before.seat.phone())
-                && said.0.iter().any(|it| it.phone != before.seat.phone())
+                && (said.drops.iter().any(|it| it.phone != before.seat.phone()) || !said.echoes.is_empty())
                 // A recovery ends all that the earlier seat had begun.
                 && self.epoch.generation == old.generation
             {
@@ -163,13 +186,29 @@ impl Journal {
         Ok(())
     }
 
+    /// Whether a commit has seated `device`, and nothing shows that it has heard of that.
+    fn has_yet_to_wake(&self, rows: &mut Rows, device: &Device) -> Result<bool> {
+        let seat = device.seat.key;
+        Ok(device.joined > 0
+            && self.item(rows, Dropping::TOPIC.slot(seat, None))?.is_none()
+            && self.item(rows, Slot::new(0, Kind::Challenge, seat, 0))?.is_none())
+    }
+
+    fn has_proposed_new_key(&self, rows: &mut Rows, device: &Device) -> Result<bool> {
+        let phone = device.seat.phone();
+        Ok(self.poll(rows)?.made_by(device.seat.key).any(
+            |(_, it)| matches!(it.change(), Some(Change::SeatDevice(seat, _)) if seat.phone() == phone),
+        ))
+    }
+
     fn inherited_key(&self, device: &Device) -> RowKey {
         self.key(Table::Dropping).number(device.number.into())
     }
 
     fn grounds_of_removals(&self) -> Grounds {
         let of_kind = |kind| self.root.recent.iter().filter(move |it| it.slot.kind == kind);
-        let said = of_kind(Kind::Proposal).chain(of_kind(Kind::Envelope(Dropping::TOPIC)));
+        let kinds = [Kind::Proposal, Kind::Envelope(Dropping::TOPIC), Kind::Revoked];
+        let said = kinds.into_iter().flat_map(of_kind);
         let sum = said.fold(0u64, |sum, item| sum.wrapping_add(item.id));
         (self.epoch.state, sum, of_kind(Kind::Challenge).count())
     }
@@ -180,9 +219,10 @@ impl Journal {
         let mut open = Vec::new();
         for device in &self.epoch.devices {
             let said = self.item(rows, Dropping::TOPIC.slot(device.seat.key, None))?;
-            let drops = self.dropping_by(rows, device)?.0.into_iter().filter(|it| it.removes);
+            let (by, drops) = (device.seat.phone(), self.dropping_by(rows, device)?.drops);
+            let wants_new_key = drops.iter().any(|it| it.phone == by && !it.removes);
+            let drops = drops.into_iter().filter(|it| it.removes);
             let mut drops = Vec::from_iter(drops.take(OPERATIONS_MAX + DEVICES_MAX));
-            let by = device.seat.phone();
             let first = drops.iter().map(|it| it.since).min().unwrap_or(u64::MAX);
             for number in first..self.epoch.number {
                 let won = self.removal_by(rows, number, by)?;
@@ -191,7 +231,38 @@ impl Journal {
                     drops.remove(index);
                 }
             }
-            open.extend(drops.iter().map(|it| Removal { by, of: it.phone, said }));
+            // The letter may have come without the proposal, and a proposal that is cancelled can still win.
+            let reseated = match said {
+                _ if drops.is_empty() => continue,
+                None => Some(device.joined),
+                Some(_) => (wants_new_key || self.has_proposed_new_key(rows, device)?)
+                    .then_some(self.epoch.number + 1),
+            };
+            open.extend(drops.iter().map(|it| Removal { by, of: it.phone, said, reseated }));
+        }
+        Ok(open)
+    }
+
+    /// Until the remover's new seat has begun, an echo only goes along with a removal `in_letters`.
+    fn removals_in_echoes(&self, rows: &mut Rows, in_letters: &[Removal]) -> Result<Vec<Removal>> {
+        let (mut letters, mut open) = (Vec::new(), Vec::new());
+        for device in &self.epoch.devices {
+            letters.push((device.seat.key, self.dropping_by(rows, device)?));
+        }
+        for seat in self.epoch.circle.guardians.iter().filter(|it| !self.is_revoked(it.key)) {
+            letters.extend(self.letter(rows, seat.key, None)?.map(|it| (seat.key, it)));
+        }
+        for (seat, letter) in letters {
+            let said = self.item(rows, Dropping::TOPIC.slot(seat, None))?;
+            for Echo { by, of, joined } in letter.echoes.into_iter().take(ECHOES_MAX) {
+                if let Some(remover) = self.epoch.device_on(by).filter(|it| it.joined == joined)
+                    && self.has_yet_to_wake(rows, remover)?
+                {
+                    open.push(Removal { by, of, said, reseated: Some(joined) });
+                } else if in_letters.iter().any(|it| (it.by, it.of) == (by, of)) {
+                    open.push(Removal { by, of, said, reseated: None });
+                }
+            }
         }
         Ok(open)
     }

@@ -32,6 +32,9 @@ struct Rule {
     yields: bool,
     /// A bypass goes behind the word too, but only to a mailbox that has said that it has the same commits.
     bypass_needs_commits: bool,
+    /// A saver that is not the remover echoes the word in a letter of its own. Otherwise the second commit, if it
+    /// gives the remover a new key, leaves the word only remembered by those that have it.
+    echoes: bool,
 }
 
 const PRODUCTION: Rule = Rule {
@@ -42,6 +45,7 @@ const PRODUCTION: Rule = Rule {
     yields: false,
     shuns_newcomers: true,
     bypass_needs_commits: true,
+    echoes: true,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -113,6 +117,10 @@ impl Model for Rule {
             Action::Give { from, to, first, end } => {
                 let gives = |good: &Good| match good {
                     Good::Save => self.passes_on(state, from),
+                    Good::Word if !self.echoes => {
+                        let has_ended = |at: usize| state[at][Good::ThiefsCommit as usize];
+                        state[from][*good as usize] && !has_ended(from) && !has_ended(to)
+                    }
                     _ => state[from][*good as usize],
                 };
                 let goods = IN_ORDER.into_iter().take(end).skip(first);
@@ -156,6 +164,7 @@ fn each_part_of_the_rule_is_needed_and_0_9_0_had_none() {
     refute(Rule { holds_while_queued: false, ..PRODUCTION }, UNREAD);
     refute(Rule { pushes: true, ..PRODUCTION }, UNREAD);
     refute(Rule { lasts: false, ..PRODUCTION }, UNREAD);
+    refute(Rule { echoes: false, ..PRODUCTION }, UNREAD);
     refute(Rule { yields: true, ..PRODUCTION }, UNREAD);
     refute(Rule { bypass_needs_commits: false, ..PRODUCTION }, UNREAD);
     refute(Rule { shuns_newcomers: false, ..PRODUCTION }, UNCOPIED);

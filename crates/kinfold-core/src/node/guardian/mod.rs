@@ -3,6 +3,7 @@
 mod behind;
 mod closing;
 mod deals;
+mod echoes;
 mod grounds;
 mod key_shares;
 mod leave;
@@ -47,6 +48,7 @@ impl Guardian<'_> {
         self.unless_calm(journal, |guardian, journal| {
             guardian.agree(journal, proof)?;
             if !journal.epoch.has_ended() {
+                guardian.echo_removals(journal)?;
                 guardian.tell_of_second_question(journal)?;
                 decided = guardian.decided(journal)?;
                 guardian.give_key_shares(journal, decided.as_ref())?;

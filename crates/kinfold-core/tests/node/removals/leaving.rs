@@ -451,9 +451,73 @@ fn nor_does_a_mailbox_that_missed_the_letter_before_the_removers_new_key_won() {
 }
 
 #[test]
-#[should_panic(expected = "he has read it")]
-fn known_issue_a_third_devices_save_is_kept_from_a_thief_though_the_removers_new_key_wins() {
-    assert_new_key_hides_no_removal(with_a_tablet(), TABLET);
+fn a_third_devices_save_is_kept_from_a_thief_though_the_removers_new_key_wins() {
+    let (mut world, save) = assert_new_key_hides_no_removal(with_a_tablet(), TABLET);
+    // The remover still sleeps.
+    world.wake(&[TABLET]);
+    assert!(world.acked(TABLET, save));
+    meet(&mut world, &[&ROSTER[..], &[TABLET]].concat(), &[NEAR, FAR]);
+    assert_eq!(world.status(STOLEN).phase, Phase::Removed);
+    assert!(!has_read(&mut world, b"new"), "he has read it");
+}
+
+#[test]
+fn so_is_one_that_it_makes_after_that_key_has_won_wherever_its_wake_is_cut() {
+    for (is_wiped, frames) in iproduct!([false, true], (0..20).chain([1_000])) {
+        let (mut world, _) = assert_new_key_hides_no_removal(with_a_tablet(), TABLET);
+        meet(&mut world, &[TABLET], &[NEAR]);
+        if is_wiped {
+            world.peers[TABLET].disk.wipe();
+            world.restart(TABLET);
+            meet(&mut world, &[TABLET], &[NEAR]);
+        }
+        meet(&mut world, &[], &[]);
+        world.peers[FAR].disk.wipe();
+        world.restart(FAR);
+        world.put(TABLET, "password", b"newer");
+        meet(&mut world, &[], &[FAR]);
+        world.set_online(TABLET, true);
+        world.run_frames(frames);
+        world.vanish(TABLET);
+        meet(&mut world, &[], &[FAR]);
+        assert!(!has_read(&mut world, b"newer"), "he has read it: {is_wiped}, {frames}");
+    }
+}
+
+/// Only the guardians, or only the tablet, hear of the removal before the owner's new key has won.
+#[test]
+fn so_is_it_if_the_third_device_or_the_guardians_have_missed_the_letter() {
+    for guardians_hear in [true, false] {
+        let mut world = with_a_tablet();
+        meet(&mut world, &[], &[NEAR]);
+        world.only(&[]);
+        world.propose(OWNER, Operation::ReplaceKey);
+        world.wake(&[OWNER, 2, 3, 4]);
+        remove(&mut world, STOLEN);
+        if guardians_hear {
+            world.wake(&[OWNER]);
+        } else {
+            meet(&mut world, &[OWNER, TABLET], &[]);
+            meet(&mut world, &[], &[NEAR]);
+            world.only(&[]);
+        }
+        world.wake(&[2, 3, 4, 2, 3]);
+        assert_eq!(world.status(3).epoch, Some(1));
+        world.put(TABLET, "password", b"new");
+        world.wake(&[TABLET, 2, 3, 4]);
+        meet(&mut world, &GUARDIANS, &[FAR]);
+        assert!(!has_read(&mut world, b"new"), "he has read it: {guardians_hear}");
+    }
+}
+
+#[test]
+fn an_echo_ends_when_the_remover_cancels_though_the_third_device_sleeps() {
+    let (mut world, _) = assert_new_key_hides_no_removal(with_a_tablet(), TABLET);
+    let operations = world.call(OWNER, |node| Ok(node.operations())).unwrap();
+    let removal = operations.iter().map(|it| it.0).max_by_key(|it| it.0).unwrap();
+    world.call(OWNER, |node| node.cancel(removal)).unwrap();
+    meet(&mut world, &ROSTER, &[NEAR, FAR]);
+    assert!(has_read(&mut world, b"new"));
 }
 
 #[test]

@@ -28,7 +28,9 @@ impl Owner<'_> {
             };
             Some(KeyDrop { phone, removes, since: operation.first_epoch() })
         };
-        let open = Dropping(self.env.vault.own().open.iter().filter_map(key_drop).collect());
+        let drops = self.env.vault.own().open.iter().filter_map(key_drop).collect();
+        let echoes = journal.echoes_of(&mut self.env.rows, device.seat.phone())?;
+        let open = Dropping { drops, echoes };
         // Not every replica knows what its earlier seat has said, so it does not rely on that.
         let said = journal.letter(&mut self.env.rows, device.seat.key, None)?.unwrap_or_default();
         if open != said || open != journal.dropping_by(&mut self.env.rows, &device)? {
@@ -85,13 +87,13 @@ impl Env {
         Ok(Removals::of(journal, &mut self.rows)?.is_leaving(journal, device.seat.phone()))
     }
 
-    /// This device's removals of other phones from journal `id`, if it has any.
+    /// This device's removals of other phones from journal `id`, if that is its own.
     pub(in crate::node) fn queued_removals(&self, id: JournalId) -> Option<QueuedRemovals> {
-        let open = self.vault.own().open.iter().filter(|_| self.own_journal() == Some(id));
-        let drops = Vec::from_iter(open.filter_map(|it| {
+        let drops = self.vault.own().open.iter().filter_map(|it| {
             Some(KeyDrop { phone: self.removed_by(it)?, removes: true, since: it.first_epoch() })
-        }));
+        });
         let by = || PeerKey(self.vault.phone().public());
-        (!drops.is_empty()).then(|| QueuedRemovals { by: by(), drops })
+        (self.own_journal() == Some(id))
+            .then(|| QueuedRemovals { by: by(), drops: drops.collect() })
     }
 }
