@@ -35,6 +35,7 @@ A scrap now goes once its signature fails. That it is refused is not enough, sin
 - A piece that cleaning meets first. It leaves a stump, with no bytes to search.
 - Scraps past 4 MiB, and the mailboxes in a damaged frame of the index.
 - The facts of a mailbox that has lost its slip, if a twin's says that it has ever started afresh.
-- All of the mailbox if its disk has [under 5 MiB free](bugs/salvage-on-full-disk-reopens-for-ever.md), since a salvage writes (`known_issue_a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full`).
+
+A disk with under 5 MiB free once lost all of the mailbox too. It [now waits for room](bugs/full-relay-drops-damaged-mailbox.md).
 
 If a removal is lost and later facts are sound, a doubted answer can show those to the removed device, as long as no twin in reach has the removal.

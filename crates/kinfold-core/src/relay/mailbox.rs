@@ -14,6 +14,7 @@ mod words;
 use std::sync::Arc;
 
 use self::keeping::Effects;
+pub(super) use self::salvaging::Closed;
 #[cfg(test)]
 pub(super) use self::salvaging::rebuild;
 use self::slipping::InCell;
@@ -642,6 +643,7 @@ impl Mailbox {
             // The facts that wait for a refill must not be what keeps it out.
             may_have_room |= taken.is_short_of_room
                 && !may_have_room
+                && !relay.is_salvaging(self.id)
                 && forgetting::drop_tail_for_room(journal, rows)?;
         }
         if taken.is_short_of_room && may_have_room || taken.is_full && relay.may_find_room(now) {

@@ -1,6 +1,7 @@
 //! How much room a relay has. Uploads, the copy of a move, imports and restores all ask here.
 
-use super::Mailboxes;
+use super::{Certainty, Mailboxes};
+use crate::JournalId;
 use crate::sync::Quota;
 
 impl Mailboxes {
@@ -12,6 +13,11 @@ impl Mailboxes {
     /// Whether the disk can take a damaged mailbox's scraps, or another step of writing its facts anew.
     pub(super) fn has_room_to_salvage(&self) -> bool {
         self.is_alone() || self.depot.free_bytes() >= crate::limits::SALVAGE_ROOM_BYTES
+    }
+
+    /// Whether the tail of a cell's mailbox may have the last copy of a confirmed save, and so gives way to nothing.
+    pub(super) fn is_salvaging(&self, id: JournalId) -> bool {
+        !self.has_room_to_salvage() || self.certainty_of(id) == Certainty::Damaged
     }
 
     /// Gives up the room that a nearly full disk keeps for freeing more, for a file that cannot wait.

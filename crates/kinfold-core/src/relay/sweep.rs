@@ -213,7 +213,7 @@ impl Mailboxes {
             self.trim(journal, rows, now)?;
             // Once the refill is over, what is still in the tail follows from nothing that a quorum holds.
             if is_cramped
-                && self.has_room_to_salvage()
+                && !self.is_salvaging(id)
                 && forgetting::still_forgotten(journal, rows)?.is_empty()
             {
                 forgetting::take_back_tail(journal, rows)?.then(|| mailbox.have_all_compare());

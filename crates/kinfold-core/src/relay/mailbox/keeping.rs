@@ -10,7 +10,7 @@ use crate::relay::objects::Bulk;
 use crate::relay::stake::{Outcome, Post, Stake};
 use crate::relay::twins::Terms;
 use crate::relay::{Bin, Inbox, Mailboxes};
-use crate::rows::{Dirty, Rows};
+use crate::rows::{Dirty, Rows, unreadable};
 use crate::sync::{Access, proposed_phones};
 use crate::upgrade::hidden_rows;
 use crate::wire::Digest;
@@ -273,6 +273,9 @@ impl Mailbox {
     }
 
     fn set_rows(&mut self, relay: &Mailboxes, store: Box<dyn Store>) -> Result<()> {
+        if relay.closed.has(self.id) {
+            return Err(unreadable());
+        }
         let mut rows = Rows::new(store);
         hidden_rows::move_in_mailbox(&mut rows)?;
         let journal = Journal::load(&mut rows, self.id)?;

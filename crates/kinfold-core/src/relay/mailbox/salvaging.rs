@@ -4,8 +4,12 @@
 //! [tails](Journal::tails). Each row there is checked as a peer's would be, and comes back once the mailbox holds what it
 //! follows from. No signature covers a body's place, so a scrap with any also waits for a haul to read them. The mailbox
 //! counts as damaged all the same.
+//!
+//! That takes room. With none, the mailbox is *closed*: its rows stay as they are, and all work on it fails.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::{PoisonError, RwLock};
 
 use super::twinning::is_sound;
 use super::{Mailbox, Replica};
@@ -18,17 +22,55 @@ use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::statement::Statement;
 use crate::{DiskError, Error, JournalId, Result, Row, Time};
 
+/// The mailboxes that are closed.
+#[derive(Default)]
+pub(in crate::relay) struct Closed(RwLock<BTreeSet<JournalId>>);
+
+impl Closed {
+    pub fn has(&self, id: JournalId) -> bool {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).contains(&id)
+    }
+
+    /// Returns whether it was open.
+    fn close(&self, id: JournalId) -> bool {
+        self.0.write().unwrap_or_else(PoisonError::into_inner).insert(id)
+    }
+
+    fn open(&self, id: JournalId) {
+        self.0.write().unwrap_or_else(PoisonError::into_inner).remove(&id);
+    }
+}
+
 impl Mailbox {
     /// Drops a mailbox that has lost rows, or in a cell only those. Its twins then refill it.
     pub fn forget_damaged(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        // A placard's gaps are in memory, and another cell has all of a foreign mailbox.
+        let may_go = relay.is_placard(self.id) || relay.is_foreign(self.id);
+        let has_room = relay.has_room_to_salvage();
+        if !has_room && !may_go {
+            return self.close(relay);
+        }
         relay.note_damage(self.id)?;
-        if relay.is_alone() || !relay.has_room_to_salvage() {
+        relay.closed.open(self.id);
+        if relay.is_alone() || !has_room {
             return self.forget(relay, now);
         }
         match relay.commits.watch(self.salvage(relay, now)) {
             Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
             result => result,
         }
+    }
+
+    /// Whether its refill must wait, since the disk has no room for what is left of it.
+    pub fn awaits_room(&mut self, relay: &Mailboxes, now: Time) -> Result<bool> {
+        Ok(!relay.has_room_to_salvage()
+            && self.look(relay, now, |_, it| Ok(it.journal.tails().is_empty()))? != Some(true))
+    }
+
+    /// Meets any rot that a restart has kept from being salvaged.
+    pub fn read_through(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        let [first, last] = [&[][..], &[u8::MAX]].map(RowKey::from);
+        self.look(relay, now, |_, it| it.rows.visit(&first, &last, &mut |_, _| true)).map(drop)
     }
 
     /// Takes back what follows from the facts that it holds. Its twins may lack that.
@@ -41,6 +83,16 @@ impl Mailbox {
         if forgetting::take_back_tail_while(journal, rows, &|| relay.has_room_to_salvage())? {
             self.await_commit();
             self.tell_all(now);
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, relay: &Mailboxes) -> Result<()> {
+        if relay.closed.close(self.id) {
+            self.unload(relay);
+            self.twinning.forget_goods();
+            relay.note_damage(self.id)?;
+            self.have_all_compare();
         }
         Ok(())
     }

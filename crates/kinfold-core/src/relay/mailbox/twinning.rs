@@ -205,6 +205,7 @@ impl Mailbox {
     /// What twins compare, unless it has just turned out to be damaged. The depot's index spares a read.
     pub fn twin_digest(&mut self, relay: &Mailboxes, now: Time) -> Result<Option<Digest>> {
         if !self.is_loaded()
+            && !relay.closed.has(self.id)
             && let Some(digest) = relay.indexed_digest(self.id)
         {
             return Ok(Some(digest));

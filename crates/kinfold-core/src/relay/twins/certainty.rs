@@ -261,7 +261,7 @@ impl Mailboxes {
     }
 
     /// Ask it both before and after reading what a twin is told of the mailbox, and tell it the lower.
-    pub(super) fn certainty_of(&self, id: JournalId) -> Certainty {
+    pub(in crate::relay) fn certainty_of(&self, id: JournalId) -> Certainty {
         let of = |twins| match self.reviewed_standing(twins) {
             Standing { has_damage: false, certainty, .. } => certainty,
             _ => self.reviewed_state(twins).disk.certainty_of(id),
@@ -309,6 +309,12 @@ impl Mailboxes {
         drop(state);
         for (id, Damage { noted_at, refill, has_ended }) in due {
             if !has_ended {
+                if self.locked(id, |mailbox| mailbox.awaits_room(self, now))? {
+                    continue;
+                }
+                if refill.is_none() {
+                    self.locked(id, |mailbox| mailbox.read_through(self, now))?;
+                }
                 self.locked(id, |mailbox| mailbox.read_again(self, now))?;
             } else if refill.is_some_and(|stake| stake.is_doubted()) {
                 self.locked(id, |mailbox| mailbox.open_lost_gap(self, now))?;

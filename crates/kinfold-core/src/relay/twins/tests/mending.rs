@@ -275,19 +275,73 @@ fn what_was_salvaged_waits_while_there_is_no_room_to_write_it_anew() {
     }
 }
 
-/// A salvage writes, and takes room twice for a while.
+impl Trio {
+    fn set_full(&mut self, sites: &[Site], is_full: bool) {
+        sites.iter().for_each(|site| self.full[site.index()].store(is_full, SeqCst));
+    }
+}
+
 #[test]
-#[should_panic = "the save is gone"]
-fn known_issue_a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full()
- {
+fn a_save_outlasts_a_failed_read_on_both_relays_that_have_it_though_their_disks_are_full() {
+    for restarts in [false, true] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        let head = later_save(&mut trio, &people);
+        trio.set_full(&[A, B], true);
+        [A, B].into_iter().for_each(|site| trio.fail_read(site, &people));
+        trio.run(2 * OUT_MS);
+        restarts.then(|| [A, B].map(|site| trio.restart(site)));
+        trio.set_full(&[A, B], false);
+        trio.rejoin(C);
+        trio.run(4 * OUT_MS);
+        assert_eq!(trio.synced_copies(&people, head), 3, "the save is gone");
+        assert_eq!(Site::ALL.map(|site| trio.figures(site).damaged_mailboxes), [0; 3]);
+    }
+}
+
+#[test]
+fn a_mailbox_that_waits_for_room_counts_as_no_copy() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);
     let head = later_save(&mut trio, &people);
+    trio.set_full(&[A], true);
+    trio.fail_read(A, &people);
+    trio.run(2 * OUT_MS);
+    assert_eq!(trio.figures(A).damaged_mailboxes, 1);
+    assert!(!trio.upload(B, &people, [save(&people, 0, None, 1).0]));
+    trio.rejoin(C);
+    trio.run(2 * OUT_MS);
+    let phone = trio.fetch(C, &people);
+    assert!(trio.was_shown(phone, &people, head), "the other two go on");
+}
+
+#[test]
+fn what_was_salvaged_gives_way_to_no_upload_on_a_disk_that_has_filled_since() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = later_save(&mut trio, &people);
+    [A, B].into_iter().for_each(|site| trio.fail_read(site, &people));
+    trio.set_full(&[A, B], true);
     for site in [A, B] {
-        trio.full[site.index()].store(true, SeqCst);
-        trio.fail_read(site, &people);
-        trio.full[site.index()].store(false, SeqCst);
+        assert!(!trio.upload(site, &people, [save(&people, 0, None, 2).0]));
     }
     trio.run(2 * OUT_MS);
-    assert!(trio.synced_copies(&people, head) > 0, "the save is gone");
+    trio.set_full(&[A, B], false);
+    trio.run(2 * OUT_MS);
+    assert_eq!(trio.synced_copies(&people, head), 2);
+}
+
+#[test]
+fn a_restart_does_not_hide_rot_that_has_waited_for_room() {
+    let people = People::new(1);
+    let (mut trio, head) = Trio::with_save(&people);
+    trio.run(2 * OUT_MS);
+    // All that a restart leaves of it is the disk's note.
+    trio.relay(A).mailboxes().note_damage(people.id).unwrap();
+    let row = RowKey::new(1, Table::Segment).index(0).number(head.seq);
+    trio.rot(A, &[StoreDepot::prefix(Bin::Mailbox(people.id)), row.into()].concat());
+    trio.run(2 * OUT_MS);
+    let mut rows = trio.relay(A).mailboxes().depot.open(Bin::Mailbox(people.id)).unwrap();
+    assert!(rows.scan(&[], &[u8::MAX], 999).is_ok());
+    assert_eq!(trio.figures(A).damaged_mailboxes, 0);
 }
