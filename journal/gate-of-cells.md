@@ -224,4 +224,4 @@ The gate of 1,000 seeds of each kind on one commit is still not met.
 | Commit | Seeds | Failed |
 | --- | --- | --- |
 | ffa99de1 | 100 of each of the 17 kinds from 33000000, and 500 more of the first 12 | 5: [two](bugs/twins-hand-back-a-foreign-mailbox.md), [one of the simulator's own](changed-checks/a-simulated-index-cannot-rot.md), [one](bugs/replaced-note-of-a-wiped-device-stays.md), and `batches` 33000313, where phones kept sending to a full mailbox |
-| 7bd23392 | 150 of each kind from 34000000 | 2, both open: [a relay's limit](bugs/small-relay-passes-its-limit.md) and [a replaced value](bugs/replaced-value-is-never-dropped.md) |
+| 7bd23392 | 150 of each kind from 34000000 | 2: [a relay's limit](bugs/small-relay-passes-its-limit.md), which was the checker's, and [a replaced value](bugs/replaced-value-is-never-dropped.md) |

@@ -5,4 +5,4 @@
 - **Cause:** a twin took all that another had, and those that had moved their bodies to the bucket had room for more.
 - **Fix:** [it takes no chunks beyond its reserve, and takes their places later](../objects-in-cells.md#a-twin-that-hauls-late).
 - **Test:** `a_twin_that_cannot_haul_stays_within_its_limit_and_takes_the_places_of_the_rest`.
-- **Cost:** that relay answers `busy` for the mailbox meanwhile. [A smaller excess](small-relay-passes-its-limit.md) is open.
+- **Cost:** that relay answers `busy` for the mailbox meanwhile. [A smaller excess](small-relay-passes-its-limit.md) had another cause.

@@ -27,6 +27,8 @@ pub struct Host {
     pub disk: MemoryDisk,
     /// Whether the disk of a relay of a cell has no more room than it takes to free some.
     pub is_nearly_full: Arc<AtomicBool>,
+    /// By how much its twins' frames have made a relay grow past its reserve, over all its disks.
+    pub twins_excess_bytes: u64,
     /// A phone's node, while it is open.
     pub node: Option<Box<Node>>,
     /// The same for a relay.

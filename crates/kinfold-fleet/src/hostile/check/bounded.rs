@@ -26,7 +26,13 @@ pub(in crate::hostile) struct Bounded {
 }
 
 impl Bounded {
-    pub(in crate::hostile) fn stepped(&self, is_relay: bool, counters: &Counters) -> Result<()> {
+    /// `twins_bytes` have come from twins, past the reserve. Each may bring one filling of its own.
+    pub(in crate::hostile) fn stepped(
+        &self,
+        is_relay: bool,
+        counters: &Counters,
+        twins_bytes: u64,
+    ) -> Result<()> {
         let limits = if is_relay { &self.relay } else { &self.phone };
         let overshoot_bytes = match (self.has_liars, is_relay) {
             // A liar can give each twin another statement, and a twin takes all that another has.
@@ -34,10 +40,15 @@ impl Bounded {
             (true, false) => LIE_BYTES,
             (false, _) => OVERSHOOT_BYTES,
         };
+        let own_bytes = limits.reserved_bytes_max() + overshoot_bytes;
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
-            ("bytes", counters.held_bytes, limits.reserved_bytes_max() + overshoot_bytes),
+            (
+                "bytes",
+                counters.held_bytes,
+                own_bytes + twins_bytes.min(own_bytes * (self.twins - 1)),
+            ),
         ] {
             ensure!(used <= most, "promise 5: it has {used} {what}, and its limit is {most}");
         }
@@ -65,5 +76,24 @@ impl Bounded {
     pub(in crate::hostile) fn sent(frame: &[u8]) -> Result<()> {
         ensure!(frame.len() <= FRAME_BYTES_MAX, "promise 5: a frame of {} bytes", frame.len());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_passes_its_limit_only_by_what_its_twins_have_brought() {
+        let relay = Limits { total_bytes_max: 1 << 18, ..Limits::relay() };
+        let own_bytes = relay.reserved_bytes_max() + OVERSHOOT_BYTES;
+        let bounded = Bounded { phone: Limits::phone(), relay, has_liars: false, twins: 3 };
+        for (twins_bytes, most) in [(0, own_bytes), (9, own_bytes + 9), (1 << 30, 3 * own_bytes)] {
+            let passes = |held_bytes| {
+                let counters = Counters { held_bytes, ..Counters::default() };
+                bounded.stepped(true, &counters, twins_bytes).is_ok()
+            };
+            assert_eq!([most, most + 1].map(passes), [true, false]);
+        }
     }
 }

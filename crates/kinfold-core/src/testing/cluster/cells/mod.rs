@@ -117,7 +117,13 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             self.drop_twin_link(id, tie);
         }
         let hand = |host: &mut Host, _: &mut A| {
-            host.relay.iter_mut().try_for_each(|relay| tie.hand(relay, frame.as_deref()))
+            let Some(relay) = &mut host.relay else { return Ok(()) };
+            let before = relay.counters().held_bytes.max(host.config.limits.reserved_bytes_max());
+            tie.hand(relay, frame.as_deref())?;
+            if matches!(tie, Tie::Twin(..)) {
+                host.twins_excess_bytes += relay.counters().held_bytes.saturating_sub(before);
+            }
+            Ok(())
         };
         Ok(self.with_host(id, hand).is_some())
     }
