@@ -71,3 +71,83 @@ impl StoppedFolder {
         self.original.iter().try_for_each(|it| bar::make(&it.log.folder))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use kinfold_core::{Bin, JournalId};
+
+    use super::*;
+
+    /// The folder of a release that does not note how far its log is synced.
+    struct Old(TempDir);
+
+    impl Old {
+        /// It has a small record, and then a large one. Returns where that lies.
+        fn new() -> (Self, std::ops::Range<usize>) {
+            let old = Self(tempfile::tempdir().unwrap());
+            FileDepot::open(&old.0.path().join(FOLDER)).unwrap().prepare(None).unwrap();
+            let large = old.commit(1, 300)..old.commit(2, 60_000);
+            (old, large)
+        }
+
+        /// Returns the log's length.
+        fn commit(&self, id: u8, bytes: usize) -> usize {
+            let synced = self.0.path().join(FOLDER).join("synced");
+            fs::remove_file(&synced).ok();
+            let depot = FileDepot::open(synced.parent().unwrap()).unwrap();
+            let mut rows = depot.open(Bin::Mailbox(JournalId([id; 32]))).unwrap();
+            rows.put(&[0], &vec![7; bytes]).and_then(|()| rows.commit()).unwrap();
+            depot.sync().unwrap();
+            fs::remove_file(&synced).unwrap();
+            self.change(|_| ())
+        }
+
+        fn change(&self, change: impl FnOnce(&mut Vec<u8>)) -> usize {
+            let path = self.0.path().join(FOLDER).join("log-0000000000000000");
+            let mut log = fs::read(&path).unwrap();
+            change(&mut log);
+            fs::write(path, &log).map(|()| log.len()).unwrap()
+        }
+
+        fn has_losses(&self) -> bool {
+            let folder = StoppedFolder::open(self.0.path(), &self.0.path().join("note")).unwrap();
+            folder.losses != Losses::default()
+        }
+    }
+
+    #[test]
+    fn a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on() {
+        let (old, large) = Old::new();
+        old.change(|log| log.truncate(large.start + 20_000));
+        assert!(old.has_losses(), "a log that is cut short looks the same");
+        let next = old.change(|log| log.push(0));
+        old.commit(3, 300);
+        assert!(!old.has_losses());
+        old.commit(4, 300);
+        old.change(|log| log[next] ^= 1);
+        old.change(|log| {
+            let last = (log.len() + next) / 2 - 1;
+            log[last] |= 1;
+        });
+        assert!(old.has_losses(), "a rotten record hides behind the torn one");
+    }
+
+    #[test]
+    fn a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is() {
+        let spoilers = [
+            (false, (|log, large| log[large].fill(0)) as fn(&mut [u8], std::ops::Range<usize>)),
+            (true, |log, large| log[large.start..large.end / 512 * 512].fill(0)),
+            (true, |log, large| log[large.end / 512 * 512 - 512..large.end].fill(0)),
+            (true, |log, large| log[large.start] ^= 1),
+            (true, |log, large| log[large.end - 99] ^= 1),
+        ];
+        for (case, (is_loss, spoil)) in spoilers.into_iter().enumerate() {
+            let (old, large) = Old::new();
+            old.commit(3, 300);
+            old.change(|log| spoil(log, large));
+            assert_eq!(old.has_losses(), is_loss, "{case}");
+        }
+    }
+}
