@@ -1,11 +1,16 @@
-# Removing a cell waits for push tokens that it does not have
+# Removing a cell waited for push tokens that it did not have
 
-Open. **Found by** the tester of the operator's latest fixes (a model). The case of this name shows it.
+**Found by** the tester of the operator's latest fixes (a model).
 
-**How it shows.** Pushes are on, and a cell has handed over all its partitions. One of its relays comes back alone. `init` without that cell waits until the relay is stopped, and says that it is still handing tokens over. So it does if the new cell sends no pushes.
+**How it showed.** Pushes were on, and a cell had handed over all its partitions. One of its relays came back alone. `init` without that cell waited until the relay was stopped, and said that it was still handing tokens over.
 
-**Cause.** `init` now waits for a removed cell's tokens. A lone relay has no cell's clock, so it never goes through its records (`push/cell/mod.rs`).
+**Cause.** `init` waits for a removed cell's tokens. A lone relay has no cell's clock, so it never went through its records (`push/cell/mod.rs`).
 
-**Why that stays.** Without it, a removed cell can take the only copies of tokens along.
+**Fix.** A relay whose cell has no partition goes through its records without the clock, and hands over any that it finds. The clock only dates looks, of which it makes none, and lets empty records expire.
+Other relays still wait for it, since their first round also plans their pushes.
 
-**Cure to try.** A relay with no record of another cell has nothing to hand over, and needs no clock to see that.
+**Tests.** `a_lone_relay_of_an_emptied_cell_hands_over_its_records_and_says_so`, and the case of this name.
+
+**Cost.** None.
+
+**Left.** If the new cell sends no pushes, nobody takes the tokens. `init` then waits until the old relays are stopped, and says so. Going ahead would drop the only copies, which is for the operator to decide.

@@ -236,9 +236,11 @@ impl Waking {
     pub fn next_ms(&self) -> Option<u64> {
         let noted_ms = lock(&self.notes).first().map(|note| note.at_ms);
         let marked_ms = lock(&self.marked).iter().map(|it| it.due_ms).min();
-        let planned_ms = lock(&self.plan).next_ms();
+        let plan = lock(&self.plan);
+        let (planned_ms, round_ms) = (plan.next_ms(), plan.round.next_ms);
+        drop(plan);
         let planned_ms =
-            lock(&self.shared).as_ref().map_or(planned_ms, |it| it.next_ms(planned_ms));
+            lock(&self.shared).as_ref().map_or(planned_ms, |it| it.next_ms(planned_ms, round_ms));
         noted_ms.or(planned_ms.into_iter().chain(marked_ms).min())
     }
 

@@ -60,10 +60,7 @@ impl Turn<'_> {
     pub(super) fn look_at_all(&mut self, turns: Turns, cell_ms: u64) -> Result<()> {
         let now_ms = self.now.monotonic_ms;
         self.give_up_late_looks();
-        let listed = self.plan.round.take(self.shelf.store(), &self.plan.pace, now_ms)?;
-        for phone in &listed {
-            self.compare(*phone, cell_ms)?;
-        }
+        let listed = self.compare_next(Some(cell_ms))?;
         let has_twin = self.twins.iter().any(|twin| self.shared.couriers.reaches(*twin));
         for (phone, occasion) in self.plan.due_phones(listed, now_ms) {
             match self.is_home(phone) {
@@ -82,10 +79,17 @@ impl Turn<'_> {
         }
     }
 
+    /// Compares the records that the round has come to, and returns their phones. None expires without the cell's clock.
+    pub(super) fn compare_next(&mut self, cell_ms: Option<u64>) -> Result<Vec<PeerKey>> {
+        let listed =
+            self.plan.round.take(self.shelf.store(), &self.plan.pace, self.now.monotonic_ms)?;
+        listed.iter().try_for_each(|phone| self.compare(*phone, cell_ms)).map(|()| listed)
+    }
+
     /// Has the twins check their copies of a record. One that belongs in another cell is sent there.
-    fn compare(&mut self, phone: PeerKey, cell_ms: u64) -> Result<()> {
+    fn compare(&mut self, phone: PeerKey, cell_ms: Option<u64>) -> Result<()> {
         let own = self.shelf.copy(phone)?;
-        *own = std::mem::take(own).unless_expired(cell_ms);
+        *own = cell_ms.into_iter().fold(std::mem::take(own), Copy::unless_expired);
         let (copy, layout) = (Box::new(own.clone()), self.shared.layout.clone());
         if *copy == Copy::default() {
             return Ok(());

@@ -58,6 +58,8 @@ pub(super) struct Shared {
     layout: Arc<Layout>,
     restarted_at: Tick,
     served: Vec<bool>,
+    /// Whether its cell has no partition under that layout, and so has records only to hand them over.
+    is_emptied: bool,
     /// When a twin may take claims in a partition again, as far as it has said.
     twins_blind_ms: BTreeMap<(PeerKey, Partition), u64>,
     pending: BTreeMap<PeerKey, Pending>,
@@ -101,6 +103,7 @@ impl Shared {
             claims,
             sight,
             served,
+            is_emptied: is_emptied(&layout, own),
             layout,
             restarted_at,
             twins_blind_ms,
@@ -114,9 +117,10 @@ impl Shared {
         }
     }
 
-    /// When to plan again, given the plan's own time. Without the cell's clock it only waits for letters.
-    pub fn next_ms(&self, planned_ms: Option<u64>) -> Option<u64> {
-        let planned_ms = planned_ms.filter(|_| self.clock.is_known());
+    /// When to plan again, given the plan's own time and its round's. Without the cell's clock it makes no look.
+    pub fn next_ms(&self, planned_ms: Option<u64>, round_ms: u64) -> Option<u64> {
+        let planned_ms =
+            if self.clock.is_known() { planned_ms } else { self.is_emptied.then_some(round_ms) };
         planned_ms.into_iter().chain(self.patience.next()).min()
     }
 
@@ -128,6 +132,10 @@ impl Shared {
         self.numbered = self.numbered.wrapping_add(1);
         self.numbered
     }
+}
+
+fn is_emptied(layout: &Layout, own: &Post) -> bool {
+    own.cell.is_some_and(|cell| !layout.busy_cells().contains(&cell))
 }
 
 /// For how long a new claim counts: until its push has left at the last moment, and a period has passed.
@@ -178,6 +186,8 @@ impl Mailboxes {
         if let Some(at_ms) = turn.shared.clock.now_ms(now_ms) {
             turn.plan.begin(Some(at_ms), !self.is_half_full(), now);
             turn.look_at_all(turns.or_all(), at_ms)?;
+        } else if turn.shared.is_emptied {
+            turn.compare_next(None)?;
         }
         let (number, pushes) = (turn.shared.layout.number(), turn.end()?);
         waking.sorted_under.store(if plan.round.is_done() { number } else { 0 }, SeqCst);
@@ -200,6 +210,9 @@ impl Turn<'_> {
             (Vec::from_iter(Partition::all().filter(is_lost)), now_ms + claim_ms(&self.plan.pace));
         lost.iter().for_each(|it| shared.sight.lose(*it, served[it.index()].then_some(until_ms)));
         let is_news = !lost.is_empty() || layout.number() != shared.layout.number();
+        if is_news {
+            shared.is_emptied = is_emptied(&layout, self.own);
+        }
         (shared.layout, shared.served) = (layout, served);
 
         if shared.tidy_ms <= now_ms {

@@ -470,3 +470,23 @@ fn a_cell_is_removed_only_once_its_records_have_reached_their_new_cell() {
     cells.pushes(2);
     assert!(cells.has_record(0) && cells.lets_cell_1_go());
 }
+
+#[test]
+fn a_lone_relay_of_an_emptied_cell_hands_over_its_records_and_says_so() {
+    for has_record in [false, true] {
+        let mut cells = Cells::new();
+        cells.register(0, 1);
+        let records = cells.node(2).mailboxes().push_records(None, 9).unwrap();
+        let (secret, mut plan) = (SigningSecret::from_bytes([7; 32]), cells.layout.plan().clone());
+        plan.holdings.iter_mut().for_each(|it| it.cell = 0);
+        cells.layout = Arc::new(Layout::sign(2, plan, cells.layout.service(), &secret).unwrap());
+        (0..6).for_each(|relay| cells.stop(relay));
+        (0..4).for_each(|relay| cells.wipe(relay));
+        let (now, lone) = (cells.time(3), cells.node(3).mailboxes().clone());
+        has_record.then(|| lone.take_push_records(&records).unwrap());
+        assert!(lone.cell_figures(now).unwrap().may_have_foreign_records);
+        cells.pushes(100);
+        assert!(!lone.cell_figures(cells.time(3)).unwrap().may_have_foreign_records);
+        assert_eq!([0, 3].map(|relay| cells.has_record(relay)), [has_record, false]);
+    }
+}
