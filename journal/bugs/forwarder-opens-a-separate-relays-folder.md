@@ -5,4 +5,5 @@
 - **Cause:** neither kind of relay marks its folder.
 - **Fix:** a relay that only forwards refuses a folder that has any mailbox.
 - **Test:** `a_relay_that_only_forwards_refuses_a_separate_relays_mailboxes`.
-- **Cost:** it has opened the folder by then, and so has upgraded one of an earlier release. An import reads either.
+- **A second fault,** which a tester (a model) gave as a lead: it had opened the folder by then. So it had written to the log, and upgraded a folder that the earlier release was still to run on. It now looks first, as an import does. The test demands that no file changes.
+- **Cost:** a forwarder reads its empty folder twice at a start. A folder that only a writer can open is still refused afterwards.

@@ -14,7 +14,7 @@ use kinfold_core::{Mailboxes, Membership, PeerKey};
 use super::kept;
 use crate::files::cannot;
 use crate::folder::{At, Folder, open_private};
-use crate::store::has_depot;
+use crate::store::{FileStore, StoppedFolder, has_depot};
 use crate::{Error, Result};
 
 const OF_CELL: &str = "of-cell-";
@@ -50,6 +50,14 @@ fn claim_for_signer(data: &Path, signer: PeerKey) -> Result<()> {
 /// A relay that only forwards has no mark. It would tend the mailboxes of a separate relay, which an import still needs.
 pub(crate) fn require_empty(data: &Path, mailboxes: &Mailboxes) -> Result<()> {
     if mailboxes.journal_count()? == 0 { Ok(()) } else { refuse(data, "a separate relay") }
+}
+
+/// The same before the folder is opened, which writes to it and upgrades it. What cannot be read so is left to that.
+pub(crate) fn require_empty_unopened(data: &Path, note: &Path) -> Result<()> {
+    if FileStore::exists(data)? {
+        return refuse(data, "a separate relay");
+    }
+    StoppedFolder::open(data, note).map_or(Ok(()), |it| require_empty(data, &it.mailboxes))
 }
 
 fn refuse(data: &Path, theirs: &str) -> Result<()> {

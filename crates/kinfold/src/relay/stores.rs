@@ -48,6 +48,9 @@ impl RelayOptions {
         mark::claim(&self.data, membership.as_ref())?;
         let only_forwards = self.cells.is_some() && membership.is_none();
         let (note, bounds) = (self.folder_note(), (limits, cache_bytes, places));
+        if only_forwards {
+            mark::require_empty_unopened(&self.data, &note)?;
+        }
         let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;
         if only_forwards {
             mark::require_empty(&self.data, &mailboxes)?;

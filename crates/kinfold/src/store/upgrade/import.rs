@@ -69,7 +69,7 @@ impl FileStore {
     }
 
     /// Whether `dir` has a store, of today or of 0.5.0.
-    pub(in crate::store) fn exists(dir: &Path) -> Result<bool, DiskError> {
+    pub(crate) fn exists(dir: &Path) -> Result<bool, DiskError> {
         let mut names = [TREE, sqlite::DATABASE, sqlite::FINISHED].into_iter();
         names.try_fold(false, |found, name| Ok(found || dir.join(name).try_exists().at(dir)?))
     }

@@ -168,8 +168,16 @@ async fn a_relay_that_only_forwards_refuses_a_separate_relays_mailboxes() {
     description.relays[3].cell = None;
     description.init(folder.path()).unwrap();
     let options = RelayOptions::load(&folder.path().join("relay-3/relay.toml")).unwrap();
-    let started = Relay::start(RelayOptions { data: old.relay_options(0).data, ..options }).await;
+    let data = old.relay_options(0).data;
+    let files = || {
+        let paths = std::fs::read_dir(data.join("mailboxes")).unwrap().map(|it| it.unwrap().path());
+        let read = paths.map(|path| (std::fs::read(&path).ok(), path));
+        std::collections::BTreeSet::from_iter(read)
+    };
+    let before = files();
+    let started = Relay::start(RelayOptions { data: data.clone(), ..options }).await;
     assert!(started.err().unwrap().to_string().contains("a separate relay"));
+    assert!(files() == before, "it has changed the folder");
 }
 
 #[tokio::test]
