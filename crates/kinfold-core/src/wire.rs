@@ -203,6 +203,9 @@ pub(crate) enum Message {
     Bypass(Box<Bypass>),
     /// To a mailbox, after what it has been given: the journal's other mailbox may not show the newest questions.
     Alone,
+    /// From a mailbox, ahead of the same [`Stamp`](Self::Stamp) of another generation: it has lost nothing since the
+    /// one in the question.
+    Unbroken(Stamp),
 }
 
 /// The least goes first.
@@ -488,6 +491,7 @@ impl Message {
                 | Self::BypassesWanted { .. }
                 | Self::Bypass(_)
                 | Self::Alone
+                | Self::Unbroken(_)
         )
     }
 

@@ -428,6 +428,9 @@ impl Mailbox {
         if is_member && seen != Some(gaps.stamp()) {
             let phone = caller.session.peer;
             caller.relay.note((self.id, rows), caller.now, |rows| gaps.note_given(rows, phone))?;
+            if seen.is_some_and(|it| it.generation != gaps.stamp().generation && gaps.claims(it)) {
+                caller.session.send(self.id, &Message::Unbroken(gaps.stamp()));
+            }
             caller.session.send(self.id, &Message::Stamp(gaps.stamp()));
         }
         self.send_gaps(caller, gaps.to_tell());

@@ -374,7 +374,13 @@ impl Call {
                 _,
             ) => {}
             // A relay that has been restarted says so. Each fetch is checked against the upload anyway.
-            (Message::Refilling { .. } | Message::Stamp(_) | Message::Service, _) => {}
+            (
+                Message::Refilling { .. }
+                | Message::Stamp(_)
+                | Message::Unbroken(_)
+                | Message::Service,
+                _,
+            ) => {}
             // A relay of 0.9.0 asks this, and today's phones do not reply either.
             (Message::Canvass(_), _) => {}
             (Message::Run(run), Some(fetch)) => {

@@ -153,6 +153,7 @@ pub fn each_message() -> Vec<Message> {
             signature: Signature::NONE,
         })),
         Message::Alone,
+        Message::Unbroken(STAMP),
     ]
 }
 

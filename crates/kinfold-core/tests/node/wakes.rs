@@ -385,9 +385,24 @@ fn a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians() {
 
 #[test]
 fn a_guardian_that_brings_a_question_says_whether_the_other_mailbox_is_down_or_silent() {
-    for (fault, expected) in [("none", false), ("down", true), ("silent", true)] {
+    let faults = [("none", false), ("restart", false), ("down", true), ("silent", true)];
+    for (fault, expected) in faults.into_iter().chain([("wipe", true)]) {
         let mut world = World::new(2);
         world.only(&[]);
+        // It takes each mailbox's stamp.
+        world.wake(&[2]);
+        world.only(&[]);
+        if fault == "wipe" {
+            world.peers[RELAY].disk.wipe();
+        }
+        // The others close its gap, and it begins a generation.
+        if matches!(fault, "restart" | "wipe") {
+            world.run_for(5_000);
+            world.restart(RELAY);
+            world.put(OWNER, "note", b"since");
+            world.only(&[OWNER, 3, 4, 5, 6]);
+            world.only(&[]);
+        }
         world.recover(SPARE[0], &[2]);
         match fault {
             "down" => world.set_online(RELAY, false),

@@ -42,10 +42,15 @@ impl Net {
         if let Some(mailbox) = self.channel(journal.id, link).and_then(Channel::mailbox_mut) {
             mailbox.was_lost |= last.is_some_and(|it| it.generation != stamp.generation);
         }
+        self.keep_stamp(journal, link, stamp);
+        Ok(())
+    }
+
+    /// The same for a stamp whose generation shows no loss.
+    pub(super) fn keep_stamp(&mut self, journal: &Journal, link: LinkId, stamp: Stamp) {
         if let Some(relay) = self.stamper(journal, link) {
             self.stamps.insert((journal.id, relay), stamp);
         }
-        Ok(())
     }
 
     /// Adds the journal's to the next commit, if there will be one anyway.

@@ -95,6 +95,7 @@ impl Net {
                 notices.extend(self.on_bypasses_wanted(env, journal, link, (chain, wanted)))
             }
             Message::Stamp(stamp) => self.on_stamp(env, journal, link, stamp)?,
+            Message::Unbroken(stamp) => self.keep_stamp(journal, link, stamp),
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
