@@ -6,6 +6,7 @@
 
 **Cause**, inferred from the controls. That release spares a value only for a pending batch.
 
-**Open.** No fix has been tried. A reader could keep the value while it lacks a later write that the note lists.
+**Open.** No reader can cure it. The note lists two hashes: the film's, and one that the tablet lacks. That is the rename's delete here, but it is a second version of the film if the laptop has simply replaced that.
+The tablet holds the same facts in both histories. If it kept the film in the first, it would show a replaced film in the second. If it answered `busy`, each such note would wait for a large value. It ends once the laptop has upgraded.
 
 **Test.** The case of this name, which is expected to fail.

@@ -709,6 +709,18 @@ fn two_values_keep_their_order_when_a_later_write_spares_one_of_them() {
     }
 }
 
+#[test]
+fn a_spare_of_its_own_ancestor_puts_no_value_before_one_with_more_ancestors() {
+    let mut world = with_a_shared(b"first");
+    set_guardians_metered(&mut world, false);
+    rename(&mut world, OWNER, ("new", b"first"), true);
+    world.put(OWNER, "old", b"note");
+    (0..9).for_each(|it| _ = world.put(TABLET, "other", &[it]));
+    world.put(TABLET, "old", b"edit");
+    with_guardians(&mut world, &[OWNER, TABLET]);
+    assert_eq!(settled(&mut world, OWNER), ["edit", "note"]);
+}
+
 fn pending(world: &mut World, phone: usize) -> Vec<String> {
     let entries =
         world.call(phone, |node| node.list_pending(&"".into(), None, 9, Scope::Latest)).unwrap().0;

@@ -184,7 +184,7 @@ fn write_row(journal: &Journal, place: Place) -> RowKey {
 
 impl Write {
     /// Where the last writes before it are that may have vacated its key.
-    fn earlier_moves(&self) -> impl Iterator<Item = (LogId, u64)> {
+    pub(super) fn earlier_moves(&self) -> impl Iterator<Item = (LogId, u64)> {
         self.dismissed.iter().flatten().filter_map(Stretch::earlier_move)
     }
 }
