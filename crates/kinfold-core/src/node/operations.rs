@@ -168,6 +168,11 @@ impl Node {
         self.with(self.env.own()?, |node, journal| journal.epoch_at(&mut node.env.rows, number))
     }
 
+    /// The epoch that began the oldest open wait.
+    pub(crate) fn own_first_wait(&mut self) -> Result<Option<u64>> {
+        self.with(self.env.own()?, |_, journal| Ok(journal.first_wait()))
+    }
+
     /// The last finished operations, then the open ones.
     pub fn operations(&self) -> Vec<(OperationId, OperationState)> {
         let own = self.env.vault.own();

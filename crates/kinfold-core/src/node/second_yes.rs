@@ -46,18 +46,7 @@ impl Env {
             return Ok(answers);
         };
         answers.forget_waits(|wait| journal.waiting_compaction(wait).is_none());
-        let before = answers.clone();
-        for waiting in journal.root.compactions.waiting.iter().filter(|it| before.is_new(it.epoch))
-        {
-            let first = journal.epoch_at(&mut self.rows, waiting.epoch)?.circle;
-            let inherited = match first.guardian(seat) {
-                Some(_) => None,
-                None if self.may_be_over(journal, waiting)? => Some(Bar::Doubt),
-                None => Some(Bar::Unheard),
-            };
-            let old = self.bar_of_old_answers(journal, waiting, &before)?;
-            answers.review(waiting.epoch, old.or(inherited));
-        }
+        self.review_new_waits(journal, seat, &mut answers)?;
         let (waits, dealt) = (journal.root.compactions.waiting.iter(), journal.epoch.dealt);
         let waits = Vec::from_iter(waits.map(|it| it.epoch).filter(|wait| *wait < dealt));
         if waits.is_empty() {
@@ -80,6 +69,28 @@ impl Env {
             }
         }
         Ok(answers)
+    }
+
+    /// Adds to the `answers` of `seat` what it finds on its first look at each wait.
+    pub(super) fn review_new_waits(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+        answers: &mut Answers,
+    ) -> Result<()> {
+        let before = answers.clone();
+        for waiting in journal.root.compactions.waiting.iter().filter(|it| before.is_new(it.epoch))
+        {
+            let first = journal.epoch_at(&mut self.rows, waiting.epoch)?.circle;
+            let inherited = match first.guardian(seat) {
+                Some(_) => None,
+                None if self.may_be_over(journal, waiting)? => Some(Bar::Doubt),
+                None => Some(Bar::Unheard),
+            };
+            let old = self.bar_of_old_answers(journal, waiting, &before)?;
+            answers.review(waiting.epoch, old.or(inherited));
+        }
+        Ok(())
     }
 
     /// The epoch that the last fall of the threshold began amid a wait, before the last guardian change. Or else 0.

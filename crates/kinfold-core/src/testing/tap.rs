@@ -7,7 +7,8 @@ mod deals;
 mod words;
 
 pub use self::deals::{
-    DealWord, Seating, deal_words, first_deal_since, seatings, stayers_of_next_deal,
+    DealWord, Seating, deal_words, first_deal_since, has_reseated_amid_wait, seatings,
+    stayers_of_next_deal,
 };
 pub use self::words::{DailyWord, change_words, wanted_dates_s, words};
 use crate::agreement::{Ballot, Vote};

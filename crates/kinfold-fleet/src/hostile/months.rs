@@ -60,7 +60,9 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         trial.record("stays_metered", phone, format_args!(""));
         trial.world.set_metered(phone, true);
     }
-    let is_held_up = must(trial, lead, Node::space)?.release_s.is_some() && has_mute_leaver(trial);
+    // A guardian's old seat is a mute leaver too.
+    let is_held_up = must(trial, lead, Node::space)?.release_s.is_some()
+        && (has_mute_leaver(trial) || must(trial, lead, tap::has_reseated_amid_wait)?);
     for serial in 0..2 {
         let value = vec![serial; 70_000];
         trial.world.call(lead, |node| node.put(&kinfold_core::Key::new(PHOTOS, "photo"), &value));

@@ -96,7 +96,9 @@ impl Guardian<'_> {
     fn clear_waits_as_leaver(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(seat) = self.env.seat_as_leaver(journal) else { return Ok(()) };
         let lowered = self.env.earlier_lowering(journal)?;
-        let answers = &self.env.vault.record(journal.id)?.guardian.answers;
+        let mut answers = self.env.vault.record(journal.id)?.guardian.answers.clone();
+        // It may have slept since before a wait began.
+        self.env.review_new_waits(journal, seat, &mut answers)?;
         let free = journal.root.compactions.waiting.iter().take(COMPACTIONS_MAX);
         let free =
             free.filter(|it| !answers.bars(&[it.epoch]) && !answers.has_missed(it.epoch, lowered));

@@ -42,6 +42,20 @@ pub fn seatings(device: &mut Node) -> Result<Vec<Seating>> {
     (0..).zip([None].into_iter().chain(proposers)).map(seating).collect()
 }
 
+/// Whether a deal has given a guardian's phone a new seat during a wait that is still open.
+pub fn has_reseated_amid_wait(device: &mut Node) -> Result<bool> {
+    let Some(wait) = device.own_first_wait()? else { return Ok(false) };
+    let mut has_reseated = false;
+    for (number, winner) in (wait + 1..).zip(device.winners_since(wait)?) {
+        if let Some(Change::Deal { circle, .. }) = winner.change() {
+            let mut leavers = device.own_epoch(number)?.leavers.into_iter();
+            has_reseated |=
+                leavers.any(|old| circle.guardians.iter().any(|it| it.phone() == old.phone()));
+        }
+    }
+    Ok(has_reseated)
+}
+
 /// The names of the guardians who stay, if the device's next operation is a deal.
 pub fn stayers_of_next_deal(device: &mut Node) -> Result<Vec<String>> {
     device.next_stayers()

@@ -145,16 +145,20 @@ fn a_newcomer_approves_by_itself_only_on_the_word_of_the_guardian_who_left() {
     }
 }
 
+fn replace_three_guardians(world: &mut World) {
+    let mut holders = world.call(OWNER, Node::holders).unwrap();
+    holders.guardians.retain(|it| [2, 3].iter().any(|stays| *it == world.peers[*stays].key));
+    holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &SPARE[..3]));
+    commit(world, Operation::SetHolders(holders));
+}
+
 /// Three guardians are replaced during a compaction's wait, and both devices stay in use.
 fn is_freed_after_three_newcomers(is_leaver_lost: bool) -> bool {
     let mut world = founded(&[SECOND]);
     overwrite(&mut world, 10, &ROSTER);
     let phones = Vec::from_iter((0..=SPARE[2]).filter(|it| *it != 6 || !is_leaver_lost));
     world.only(&phones);
-    let mut holders = world.call(OWNER, Node::holders).unwrap();
-    holders.guardians.retain(|it| [2, 3].iter().any(|stays| *it == world.peers[*stays].key));
-    holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &SPARE[..3]));
-    commit(&mut world, Operation::SetHolders(holders));
+    replace_three_guardians(&mut world);
     [0, 91, 19].into_iter().for_each(|days| pass_days(&mut world, days, &phones));
     !has_photo(&mut world)
 }
@@ -167,6 +171,17 @@ fn space_comes_back_unasked_after_most_guardians_are_replaced() {
 #[test]
 fn newcomers_free_no_space_unasked_if_a_replaced_guardian_is_lost() {
     assert!(!is_freed_after_three_newcomers(true));
+}
+
+#[test]
+fn a_leaver_that_hears_of_the_wait_only_with_the_change_still_clears_it() {
+    let mut world = founded(&[SECOND]);
+    let all = Vec::from_iter(0..=SPARE[2]);
+    overwrite(&mut world, 10, &Vec::from_iter(ROSTER.into_iter().filter(|it| *it != 6)));
+    world.only(&Vec::from_iter(all.iter().copied().filter(|it| *it != 6)));
+    replace_three_guardians(&mut world);
+    [0, 0, 91, 19].into_iter().for_each(|days| pass_days(&mut world, days, &all));
+    assert!(!has_photo(&mut world));
 }
 
 #[test]
