@@ -208,9 +208,11 @@ impl Transfer {
             && let Some(slot) = self.slots.pop_front()
         {
             if withholds
-                && let Some(Statement { body: Body::Receipt { logs, heads }, .. }) =
+                && let Some(Statement { author, body: Body::Receipt { logs, heads }, .. }) =
                     journal.statement(rows, slot)?
                 && logs != Logs::Main
+                // Its author learns from it that its disk was put back (R15).
+                && journal.epoch.seat(author).is_none_or(|it| Some(it.1.phone()) != self.peer)
                 && !self.brings(journal, rows, &heads)?
             {
                 continue;

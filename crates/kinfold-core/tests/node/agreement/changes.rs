@@ -109,6 +109,18 @@ fn a_guardian_put_back_from_a_snapshot_hears_both_mailboxes_before_it_votes() {
 }
 
 #[test]
+fn it_hears_its_forgotten_receipt_of_a_large_value_on_a_metered_link() {
+    let mut world = with_a_note();
+    let snapshot = world.peers[2].disk.snapshot();
+    world.put(OWNER, "film", &[7; 200_000]);
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.peers[2].disk.restore_blocks(&snapshot);
+    set_metered(&mut world, 2);
+    world.wake(&[2]);
+    assert_eq!(world.status(2).phase, Phase::SeatLost);
+}
+
+#[test]
 fn it_knows_its_forgotten_vote_whatever_it_has_signed_while_that_mailbox_was_away() {
     for has_voted_again in [false, true] {
         let mut world = with_a_note();
