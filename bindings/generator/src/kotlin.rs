@@ -84,6 +84,10 @@ const NEXT_OR_AGAIN: &str = r#"
 
     private suspend fun uniffiNext() : Event? {"#;
 
+/// The app's `store` returns nothing, and Rust is told that it has returned.
+const STORE: &str = "fun `store`(`blob`: kotlin.ByteArray)";
+const CALL_STORE: &str = "FfiConverterByteArray.lift(`blob`),\n                )";
+
 pub fn amend(code: &str) -> String {
     let changes = [
         (CALLBACK, &*[CALLBACK, STAY_ATTACHED].concat()),
@@ -93,6 +97,8 @@ pub fn amend(code: &str) -> String {
         ("kotlinx.coroutines.CancellableContinuation\n", "kotlinx.coroutines.ensureActive\n"),
         (WRITE, &[WRITE, WRITE_OR_CANCEL].concat()),
         (NEXT, &[NEXT, NEXT_OR_AGAIN].concat()),
+        (&[STORE, ": kotlin.Boolean"].concat(), STORE),
+        (CALL_STORE, &[CALL_STORE, "\n                true"].concat()),
     ];
     crate::replace_each(code, &changes)
 }

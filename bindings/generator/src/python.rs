@@ -3,7 +3,7 @@
 
 use regex_lite::Captures;
 
-use crate::pattern;
+use crate::{pattern, replace_each};
 
 const INTERFACE: &str = "# Public interface members begin here.";
 
@@ -20,7 +20,16 @@ const LISTED: [(&str, &str); 3] = [
 
 pub fn amend(code: &str) -> String {
     let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
-    quicken_listings(&own_handles(&give_value_methods(&code)))
+    confirm_stores(&quicken_listings(&own_handles(&give_value_methods(&code))))
+}
+
+/// The app's `store` returns nothing, and Rust is told that it has returned.
+fn confirm_stores(code: &str) -> String {
+    let changes = [
+        ("def store(self, blob: bytes) -> bool:", "def store(self, blob: bytes) -> None:"),
+        ("[0] = _UniffiFfiConverterBoolean.lower(v)", "[0] = 1"),
+    ];
+    replace_each(code, &changes)
 }
 
 /// UniFFI calls records and variants dataclasses, but declares no fields. `dataclasses.replace`

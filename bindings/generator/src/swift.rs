@@ -34,6 +34,8 @@ const TO_THE_END: &str = "$0
 
 private func uniffi_$1() async throws {";
 
+const STORE_ARGUMENT: &str = "blob: try FfiConverterData.lift(blob)\n                )";
+
 pub fn amend(code: &str) -> String {
     assert!(pattern(LETTING_GO).find_iter(code).count() == 3, "UniFFI's Swift has changed");
     let code = pattern(LETTING_GO).replace_all(code, TO_THE_END);
@@ -48,6 +50,10 @@ pub fn amend(code: &str) -> String {
         // Only a watcher's `next` cannot throw. It gives nil, as a cancelled `AsyncStream` does.
         ("try!  await", "try? await"),
         (WRITE, &[WRITE, WRITE_OR_CANCEL].concat()),
+        // The app's `store` returns nothing, and Rust is told that it has returned.
+        ("func store(blob: Data) throws  -> Bool", "func store(blob: Data) throws"),
+        ("return try uniffiObj.store(", "try uniffiObj.store("),
+        (STORE_ARGUMENT, &[STORE_ARGUMENT, "\n                return true"].concat()),
     ];
     replace_each(&code, &changes)
 }

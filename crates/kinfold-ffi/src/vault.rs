@@ -48,7 +48,9 @@ pub trait Vault: Send + Sync {
     fn load(&self) -> Result<Option<StoredVault>, VaultError>;
 
     /// Replaces the blob atomically, and returns only once that would survive a power loss.
-    fn store(&self, blob: Bytes) -> Result<(), VaultError>;
+    // The generated code returns `true` after the app's method, which returns nothing. A call that a runtime has
+    // swallowed gives `false`, as the JVM's does when its heap is full.
+    fn store(&self, blob: Bytes) -> Result<bool, VaultError>;
 }
 
 /// What a vault holds.
@@ -106,7 +108,10 @@ impl kinfold::Vault for AppVault {
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        Ok(self.call(|vault| vault.store(Bytes(blob.to_vec())))?)
+        match self.call(|vault| vault.store(Bytes(blob.to_vec())))? {
+            true => Ok(()),
+            false => Err(VaultError::Failed { reason: "`store` has not run".into() }.into()),
+        }
     }
 }
 
@@ -123,5 +128,31 @@ impl From<VaultError> for DiskError {
 impl From<uniffi::UnexpectedUniFFICallbackError> for VaultError {
     fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
         Self::Failed { reason: error.reason }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kinfold::Vault as _;
+
+    use super::*;
+
+    /// What Rust sees of calls that a runtime has swallowed: no error, and a result of zeros.
+    struct Swallowed;
+
+    impl Vault for Swallowed {
+        fn load(&self) -> Result<Option<StoredVault>, VaultError> {
+            unreachable!("a store loads nothing")
+        }
+
+        fn store(&self, _: Bytes) -> Result<bool, VaultError> {
+            Ok(bool::default())
+        }
+    }
+
+    #[test]
+    fn a_store_that_never_ran_has_failed() {
+        let stored = AppVault(Some(Box::new(Swallowed))).store(b"a vote");
+        assert!(matches!(stored, Err(DiskError::Failed(why)) if why.contains("has not run")));
     }
 }
