@@ -1,5 +1,7 @@
 //! The marker, which tells the relay's bucket from a wrong or unmounted one.
 
+use std::time::Instant;
+
 use futures_util::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
@@ -15,9 +17,11 @@ impl Client {
     }
 
     pub(super) async fn find_marker(&self) -> Result<(), Trouble> {
-        let Shared { marker, trouble, .. } = &*self.shared;
+        let Shared { marker, trouble, answer_wait, .. } = &*self.shared;
         let find = async {
-            let found = self.read_marker().await?;
+            let (began, found) = (Instant::now(), self.read_marker().await?);
+            *answer_wait.lock() =
+                if began.elapsed() < ANSWER_WAIT { ANSWER_WAIT } else { TRANSFER_WAIT };
             self.require_twin(&found.location).await.map(|()| found)
         };
         let found = find.await;
@@ -31,7 +35,7 @@ impl Client {
         // This costs a tenth of a listing.
         if let Some(known) = known {
             let is_there = async { Ok(text_of(store, &known).await.is_ok()) };
-            if self.within(ANSWER_WAIT, is_there).await? {
+            if self.await_answer(&known.location, is_there).await? {
                 return Ok(known);
             }
         }
@@ -40,7 +44,7 @@ impl Client {
             self.await_answer(&markers, store.list(Some(&markers)).try_collect()).await?;
         let newest = all.into_iter().filter(super::is_relays).max_by_key(|it| it.last_modified);
         let newest = newest.ok_or(Trouble::Unmarked)?;
-        self.within(ANSWER_WAIT, text_of(store, &newest)).await?;
+        self.await_answer(&newest.location, text_of(store, &newest)).await?;
         self.close_to_others().await;
         Ok(newest)
     }

@@ -114,6 +114,8 @@ struct Shared {
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     put_wait: Mutex<Duration>,
+    /// `ANSWER_WAIT`, or `TRANSFER_WAIT` if the marker was last found only after that.
+    answer_wait: Mutex<Duration>,
     /// The paths whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
     slow: Mutex<BTreeSet<Path>>,
     crawling: Semaphore,
@@ -162,6 +164,7 @@ impl OpenBucket {
             enrolled: Mutex::default(),
             keeps_versions: Default::default(),
             put_wait: Mutex::new(TRANSFER_WAIT),
+            answer_wait: Mutex::new(ANSWER_WAIT),
             slow: Mutex::default(),
             crawling: Semaphore::new(reads::CRAWLING_READS_MAX),
             counts: Counts::default(),
@@ -224,7 +227,11 @@ impl Client {
             self.put_patiently(&path, bytes).await?;
             self.find_marker().await?;
             for _ in 0..READ_BACKS_MAX {
-                match self.read_part(&path, length.saturating_sub(1)..length + 1, None).await? {
+                // No phone waits for this, and the next try would have another path.
+                self.shared.slow.lock().insert(path.clone());
+                let read = self.read_part(&path, length.saturating_sub(1)..length + 1, None).await;
+                self.shared.slow.lock().remove(&path);
+                match read? {
                     Some(read) if read == end.as_slice() => return Ok(()),
                     _ => tokio::time::sleep(Duration::from_secs(1)).await,
                 }

@@ -13,7 +13,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt};
 
 use super::trouble::{self, Trouble};
-use super::{ANSWER_WAIT, Client, TRANSFER_WAIT};
+use super::{Client, TRANSFER_WAIT};
 
 /// Objects that are remembered as slow to begin, at about 200 bytes each. At it, one is forgotten.
 const SLOW_OBJECTS_MAX: usize = 1024;
@@ -149,7 +149,8 @@ impl Client {
             let answer = self.before(std::future::pending(), answer).await?;
             return answer.ok_or_else(|| self.note_failure(Trouble::Silent));
         }
-        let begun = self.within(ANSWER_WAIT, request).await;
+        let wait = *self.shared.answer_wait.lock();
+        let begun = self.within(wait, request).await;
         if matches!(begun, Err(Trouble::Silent)) {
             let slow = &mut *self.shared.slow.lock();
             if slow.len() >= SLOW_OBJECTS_MAX {

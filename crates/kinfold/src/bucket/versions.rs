@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use object_store::GetOptions;
 
-use super::{ANSWER_WAIT, Client, Trouble};
+use super::{Client, TRANSFER_WAIT, Trouble};
 
 /// Its owner can turn versioning on or off at any time.
 const VERDICT_AGE_MAX: Duration = Duration::from_secs(60);
@@ -43,6 +43,6 @@ impl Client {
                 Err(error) => Err(error),
             }
         };
-        self.within(ANSWER_WAIT, read).await
+        self.within(TRANSFER_WAIT, read).await
     }
 }

@@ -10,7 +10,7 @@ use kinfold_core::ObjectName;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::marker::text_of;
-use super::{ANSWER_WAIT, Client, Trouble};
+use super::{Client, Trouble};
 
 pub(super) type Tag = [u8; 4];
 
@@ -77,7 +77,8 @@ impl Client {
         tags: &BTreeSet<Tag>,
     ) -> Result<Option<String>, Trouble> {
         for marker in self.all_under(&self.path("markers")).await? {
-            let text = self.within(ANSWER_WAIT, text_of(self.objects().await?, &marker)).await?;
+            let text = text_of(self.objects().await?, &marker);
+            let text = self.await_answer(&marker.location, text).await?;
             let is_owner = match &*text {
                 // It names no owner, so it is that of the store which has not been copied since.
                 OLD_MARKER => generation == 0,

@@ -20,6 +20,8 @@ struct Server {
     /// How long it takes to begin an answer about an object, and a listing of the markers.
     delay: Duration,
     marker_delay: Duration,
+    /// The same for a read of the marker itself.
+    marker_read_delay: Duration,
     /// How long it takes to read each MiB of a request.
     pace: Duration,
     /// If set, it heeds ranges, and breaks off each answer about an object after so many bytes, or at this offset.
@@ -98,6 +100,8 @@ impl Server {
             std::thread::sleep(self.delay);
         } else if head[0].contains("markers") && head[0].contains("prefix=") {
             std::thread::sleep(self.marker_delay);
+        } else if head[0].contains("/markers/") {
+            std::thread::sleep(self.marker_read_delay);
         }
         let slow_bytes = if self.trickle.is_zero() || !head[0].contains("/objects/") {
             0
@@ -381,6 +385,25 @@ fn a_search_for_the_marker_that_was_late_once_waits_longer() {
     server.lock().marker_delay = ANSWER_WAIT + Duration::from_millis(100);
     let restarted = OpenBucket::new(&marked.client.shared.options, KEY).unwrap();
     assert_eq!(restarted.client.check().or_else(|_| restarted.client.check()), Ok(()));
+}
+
+#[test]
+fn a_bucket_that_begins_every_answer_late_comes_up_and_is_then_waited_for() {
+    let (server, OpenBucket { client, .. }) = &Server::start();
+    let name = put(client, ORIGINAL).unwrap();
+    let late = ANSWER_WAIT + Duration::from_millis(100);
+    let mut slow = server.lock();
+    (slow.delay, slow.marker_read_delay) = (late, late);
+    drop(slow);
+    assert_eq!(client.check().or_else(|_| client.check()), Ok(()));
+    assert_eq!(read(client, name, 0..1), Ok(vec![1]));
+}
+
+#[test]
+fn a_put_counts_though_its_object_is_slow_to_begin() {
+    let (server, OpenBucket { client, .. }) = &Server::start();
+    server.lock().delay = ANSWER_WAIT + Duration::from_millis(100);
+    assert!(put(client, ORIGINAL).is_ok() && client.is_up());
 }
 
 /// The resolver is the test's own, and its last answer serves all requests.
