@@ -20,6 +20,8 @@ use crate::{Error, Proxy, Result};
 
 /// How long to stay away from a relay that is too busy for a handshake.
 const REFUSED_MS: u32 = 1_000;
+/// How often it dials a relay again whose link has ended amid the answer. Another site may then give it.
+const CUT_LINKS_MAX: u32 = 2;
 
 /// Where and how a [`look_up`] asks.
 #[derive(Clone)]
@@ -103,15 +105,16 @@ pub async fn look_up(
 /// Runs the `inquiries` side by side, each to its end.
 async fn ask(host: &Arc<Host>, inquiries: &mut [Inquiry], rank: DialRank) {
     let all = inquiries.iter_mut().map(|inquiry| async move {
-        while let Next::Redial { after_ms } = call(host, inquiry, rank).await {
+        let mut cuts = 0;
+        while let Next::Redial { after_ms } = call(host, inquiry, rank, &mut cuts).await {
             sleep(Duration::from_millis(after_ms.into())).await;
         }
     });
     join_all(all).await;
 }
 
-/// Runs `inquiry` on one link.
-async fn call(host: &Arc<Host>, inquiry: &mut Inquiry, rank: DialRank) -> Next {
+/// Runs `inquiry` on one link, and counts it among the `cuts` if it ends early.
+async fn call(host: &Arc<Host>, inquiry: &mut Inquiry, rank: DialRank, cuts: &mut u32) -> Next {
     let mut reader = match host.dial(inquiry.relay(), rank).await.map_err(|error| fault(&error)) {
         Ok(reader) => reader,
         Err(Cause::Busy) => {
@@ -137,5 +140,10 @@ async fn call(host: &Arc<Host>, inquiry: &mut Inquiry, rank: DialRank) -> Next {
     };
     let ended = connection.run(talk).await;
     tracing::debug!(relay = ?inquiry.relay().key, ?ended, "inquiry ended");
-    if next == Next::Listen { inquiry.fail(Cause::Unreachable) } else { next }
+    if next != Next::Listen {
+        return next;
+    }
+    *cuts += 1;
+    let end = inquiry.fail(Cause::Unreachable);
+    if *cuts <= CUT_LINKS_MAX { Next::Redial { after_ms: 0 } } else { end }
 }

@@ -238,13 +238,18 @@ async fn each_step_within<T>(
     }
 }
 
-/// IPv6 and IPv4 take turns, so that a network on which one is broken costs one head start.
+/// IPv6 and IPv4 take turns, so that a network on which one is broken costs one head start. So do a
+/// proxy's `targets`, since one may be a site that is lost.
 fn in_turn(addresses: Vec<SocketAddr>, targets: &[Option<Arc<str>>]) -> Vec<Way> {
     let preferred = addresses.first().map(SocketAddr::is_ipv6);
     let (first, second): (Vec<_>, Vec<_>) =
         shuffled(addresses).into_iter().partition(|address| Some(address.is_ipv6()) == preferred);
-    let ways = targets.iter().cloned().cartesian_product(first.into_iter().interleave(second));
-    ways.map(|(target, address)| Way { address, target }).collect()
+    let addresses = Vec::from_iter(first.into_iter().interleave(second));
+    let way = |(round, (turn, target)): (usize, (usize, _))| Way {
+        address: addresses[(round + turn) % addresses.len()],
+        target,
+    };
+    (0..addresses.len()).cartesian_product(targets.iter().cloned().enumerate()).map(way).collect()
 }
 
 /// Of several failures, the one to report is that which most likely came from the peer itself.
@@ -295,6 +300,15 @@ mod tests {
 
     fn at(port: u16) -> Way {
         Way { address: ([127, 0, 0, 1], port).into(), target: None }
+    }
+
+    #[test]
+    fn behind_a_proxy_both_the_sites_and_its_addresses_take_turns() {
+        let targets = ["a:1", "b:1", "c:1"].map(|it| Some(it.into()));
+        let ways = in_turn(Vec::from_iter((1..=4).map(|port| at(port).address)), &targets);
+        assert!(ways.len() == 12 && ways.iter().all_unique());
+        assert!(ways[..3].iter().map(|it| &it.target).all_unique());
+        assert!(ways[..3].iter().map(|it| it.address).all_unique());
     }
 
     const LOOK_UP: Racer = Racer::LookUp(String::new());

@@ -10,6 +10,8 @@ use kinfold::{
 };
 use kinfold_core::crypto::SigningSecret;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
 
 use self::door::{Door, check};
 use crate::cluster::{Cluster, PATIENCE, connect, eventually, found, soon};
@@ -247,6 +249,31 @@ async fn a_spare_on_an_unsigned_list_must_answer_too() {
     let index = cluster.contacts.iter().position(|it| it == spare).unwrap();
     cluster.relays[index].kill().await;
     assert_eq!(find().await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_look_up_dials_again_if_its_link_ends_amid_the_answer() {
+    /// More than a handshake, and less than a genesis.
+    const FIRST_LINK_BYTES: u64 = 1_500;
+    let cluster = Cluster::start(1).await;
+    let (ann, _guardians, journal) = cluster.family().await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    keys(&cluster, (journal, identity), 0).await;
+    let (mut contact, door) = (cluster.contacts[0].clone(), TcpListener::bind("127.0.0.1:0").await);
+    let door = door.unwrap();
+    let relay = contact.address.replace(door.local_addr().unwrap().to_string()).unwrap();
+    let links = tokio::spawn(async move {
+        for bytes in [FIRST_LINK_BYTES, u64::MAX] {
+            let (mut near, _) = door.accept().await.unwrap();
+            let mut far = TcpStream::connect(&relay).await.unwrap();
+            let ((mut asks, mut back), (answers, mut on)) = (near.split(), far.split());
+            let mut answers = answers.take(bytes);
+            tokio::select! { _ = copy(&mut asks, &mut on) => {}, _ = copy(&mut answers, &mut back) => {} }
+        }
+    });
+    let options = LookUpOptions { relays: vec![contact], ..options(&cluster) };
+    assert!(look_up(journal, identity, None, &options).await.unwrap().doubts.is_empty());
+    soon(links).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
