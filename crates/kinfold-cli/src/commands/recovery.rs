@@ -75,6 +75,8 @@ impl Recover {
         if self.wait {
             wait(&mut phone, globals.output, id)?;
         }
+        // It may end between the two calls, and then has a state but no progress.
+        let progress = phone.recovery_progress();
         let state = operations::state(&mut phone, id)?;
         let mut json = operations::to_json(id, &state);
         if let OperationState::Done(_) = state {
@@ -99,7 +101,7 @@ impl Recover {
                 .lines(super::status::unreadable(&status))
                 .hint("Did you guard anyone? See `kinfold wards`."));
         }
-        let progress = phone.recovery_progress()?;
+        let progress = progress?;
         json["progress"] = json!(progress);
         let left = HumanBytes(progress.expected_bytes.saturating_sub(progress.restored_bytes));
         Ok(Report::new(json)
