@@ -38,6 +38,12 @@ To fail then would fail every wake while one of two relays is down. So it takes 
 | A mailbox drops a word that is dated beyond its clock | It must look while that is so. One that is off meanwhile, or lies, never does. In a cell, a twin with a slow clock would drop what the others give back. |
 | Date a word by the later of the last one plus steady time, and any other guardian's word | Each reboot loses time, so dates would lag for good once all guardians have lost the same days. |
 
+**A nonce from the asking server** is the one sound date, and still no cure. A word that signs it is no older than the nonce, whatever any clock says. But a quorum signs it only at its next wakes, hours later.
+
+- A server that meets an identity for the first time has sent nothing. In both histories of the argument it sees the same words, and none has its nonce. To trust only nonces is to refuse each first sign-in until a quorum has woken.
+- The same holds for a user who comes back after more than the age that the server accepts, unless the server leaves a nonce with each of its users' mailboxes every day.
+- To use a nonce where there is one, and the date otherwise, helps only a server that asked while the clocks were wrong. The thief chooses another.
+
 **Deleted data in a service's backups and old objects.** A backup has to restore a service that has lost everything, so nothing that the service later forgets can spoil it.
 Its bytes are encrypted, and a deletion erases the guardians' shares. A service that is made anew on an old bucket sees what a trial beside the living original sees, and there a delete would lose data. Only the operator knows, and says so with `--mark-bucket`.
 
