@@ -87,6 +87,7 @@ impl Node {
                     Intent::SeatDevice(seat.clone(), node.consent(journal.id, &seat)?)
                 }
                 Operation::AddDevice(phone) => {
+                    node.env.check_may_return(journal, phone)?;
                     let acceptance = node.acceptance(journal, phone, Role::Device)?;
                     Intent::SeatDevice(acceptance.seat, acceptance.consent)
                 }

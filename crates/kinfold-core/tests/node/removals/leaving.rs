@@ -423,6 +423,31 @@ fn nor_does_one_that_was_removed_and_seated_again_while_its_remover_slept() {
     }
 }
 
+#[test]
+fn a_phone_is_added_again_only_once_a_sleepers_removal_of_it_has_ended() {
+    let mut world = with_a_tablet();
+    let awake = [&ROSTER[..], &[TABLET]].concat();
+    world.only(&[]);
+    remove(&mut world, STOLEN);
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.propose(TABLET, Operation::RemoveDevice(world.peers[STOLEN].key));
+    world.wake(&[TABLET]);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(STOLEN).phase, Phase::Removed);
+
+    let phone = world.enlist(OWNER, Role::Device, &[STOLEN])[0];
+    let refusal = world.call(OWNER, |node| node.propose(Operation::AddDevice(phone))).unwrap_err();
+    assert!(matches!(&refusal, Error::Refused(why) if why.contains("still asks")), "{refusal}");
+    world.only(&awake);
+    world.run_for(60_000);
+    let phone = world.enlist(OWNER, Role::Device, &[STOLEN])[0];
+    let addition = world.propose(OWNER, Operation::AddDevice(phone));
+    world.put(OWNER, "password", b"new");
+    world.run_for(60_000);
+    assert!(world.done(OWNER, addition) && has_read(&mut world, b"new"));
+}
+
 /// The owner's new key beats her removal, of which the far mailbox hears nothing. Then `saver` changes the password.
 fn assert_new_key_hides_no_removal(mut world: World, saver: usize) -> (World, Head) {
     world.only(&[]);

@@ -6,7 +6,7 @@ use crate::node::env::standing::MaySign;
 use crate::node::{Env, Owner};
 use crate::statement::Letter;
 use crate::sync::Removals;
-use crate::{JournalId, PeerKey, Result};
+use crate::{Error, JournalId, PeerKey, Result};
 
 impl Owner<'_> {
     pub(in crate::node) fn publish_dropping(
@@ -85,6 +85,29 @@ impl Env {
         let is_own = self.own_journal() == Some(journal.id);
         let Some(device) = self.device(journal).filter(|_| is_own) else { return Ok(false) };
         Ok(Removals::of(journal, &mut self.rows)?.is_leaving(journal, device.seat.phone()))
+    }
+
+    /// Refuses to add a phone again while another device still asks for its removal. It would get no facts, and
+    /// that device would remove it when it wakes.
+    pub(in crate::node) fn check_may_return(
+        &mut self,
+        journal: &Journal,
+        phone: PeerKey,
+    ) -> Result<()> {
+        if journal.epoch.device_on(phone).is_some()
+            || !journal.has_departed(&mut self.rows, phone)?
+        {
+            return Ok(());
+        }
+        let (own, open) = (PeerKey(self.vault.phone().public()), journal.removals(&mut self.rows)?);
+        let mut open = open.iter().filter(|it| it.of == phone && it.by != own);
+        let Some(remover) = open.find_map(|it| journal.epoch.device_on(it.by)) else {
+            return Ok(());
+        };
+        let name = self.card_of(journal, &remover.seat)?.name;
+        Err(Error::Refused(format!(
+            "the device {name} still asks for this phone's removal: sync that device until its removal has ended, or remove it"
+        )))
     }
 
     /// This device's removals of other phones from journal `id`, if that is its own.
