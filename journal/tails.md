@@ -1,13 +1,13 @@
 # Tails, and the bypass round them
 
-**Decision:** past its share, a phone takes no tail. If a mailbox has a named fact only with one, it asks the guardians for their own runs, and passes those on under their signatures. Such a run is a **bypass**.
+**Decision:** past its share, a phone takes only a few tails. If a mailbox has a named fact only with one, it asks the guardians for their own runs, and passes those on under their signatures. Such a run is a **bypass**.
 
 A **tail** is the part of a run that goes on past a proven fact. It has the only signature, so a phone takes both or neither.
 [Proofs](a-share-and-a-proof.md) let tails in. A thief could sign each fact of a named fork with junk behind it, and a bad relay could fill each guardian's reserve with that.
 
 ## The rule (R16)
 
-1. Past its share, a phone takes a mailbox's run only if its last fact is proven, or into its room for tails while it is catching up.
+1. Past its share, a phone takes a mailbox's run only if its last fact is proven, or into its room for tails while it is catching up or closings wait.
 2. With each question it then says which heads it has proven (`Named`). The mailbox sends what is below those first, and joins no run past them.
 3. In each branch, one stored run at most crosses that line. The mailbox notes those stretches, and tells its members (`BypassesWanted`).
 4. A guardian that holds one replies with its own runs, each under its seat's signature (`Bypass`). The mailbox keeps them for that phone, until it has them or the next commit comes.
@@ -32,7 +32,7 @@ While it is behind (R14), a phone therefore also takes a run that only begins wi
 The count matters as much as the bytes: a tail of 128 bytes can cost a branch, and a bad relay can put one behind each fact.
 
 A guardian passes these tails on, so they add to the n shares. A wipe already gave the thief a fresh share on that guardian, beside what its vault remembers, and a fresh 64 branches. It now gives him a quarter more bytes and 64 more branches.
-While no guardian has lost data, nothing changes. A bad relay that uses up the room leaves that guardian as it was before this rule.
+A bad relay that uses up the room leaves that guardian as it was before this rule.
 
 The model wipes the guardian once the mailbox has its facts. In every case it gets them all back, with no junk but tails, and the other phone then gets them through its bypasses. With no room it fails.
 
@@ -41,6 +41,30 @@ The model wipes the guardian once the mailbox has its facts. In every case it ge
 | Mailboxes ask for bypasses when a closing or receipt comes, and keep them past the commit | A guardian can be wiped between the two, or before any mailbox has heard from it. Kept bypasses would also outlive the seats that signed them and the bodies that a commit lets go. It has no room that a bad relay could use up, so it may be worth adding. |
 | One tail for each head that the vault remembers | It needs no counter, but misses a tail on such a head's ancestor in another log. |
 | Take the room out of the share while behind | The bound would stay as it was, but an honest journal of over 2.25 quotas could no longer be fetched back from a friend. |
+
+### Both rules together
+
+The room and one further tail for each remembered head were tried in the model, and left out.
+
+- **It moves the bound by one.** A log with 65 tails passes, which would have turned the expected failure green. One with 66 does not. `a_further_tail_for_each_remembered_head_only_moves_the_bound_by_one` keeps that.
+- **It lets [logs multiply](bugs/logs-multiply-with-each-commit.md) again,** by counting. A guardian remembers up to 96 heads for each guardian. A bad relay hangs another tail on each for every guardian that is wiped, and those pass them on.
+  With five guardians, three such sets have 1,440 branches, and the reserve has 1,392. That stops a recovery which bypasses would have ended.
+
+Any fixed room can be used up, since a phone cannot tell an honest mailbox's tail from a bad relay's. A room that grows fills the other guardians' reserves.
+So a cure must keep tails out of the logs, or have no need of them. A run could carry its tail as hashes, or a mailbox could keep each guardian's signature on the heads of its receipts, past commits. Each is a new stored format, and neither is built.
+
+## A take-over with no bypass
+
+A guardian of an earlier release [gives no bypass](bugs/older-guardian-gives-no-bypass.md). So while closings wait, every phone has a quarter of that room: 16 tails, and a sixteenth of the largest share. It is the same counter, and no commit resets it.
+
+Eight guardians then add half a share of bytes to their eight and a cell's three, which fits the 12. Nine would pass it, so they get no such room. In logs they add two shares to 16.5, of 22.
+A bad relay that uses the room up leaves the phone as it was before, and bypasses still end the recovery. The model has this guardian too: every named fact arrives, with no junk but tails, and with no room it fails.
+
+| Option, not taken | Verdict |
+| --- | --- |
+| Only where a guardian has not said that it gives bypasses | A bad relay keeps that word back, so the bound has to hold without it. |
+| The same, by a mark on its card | Every seat that was taken before the upgrade lacks it. |
+| The whole room | Eight guardians would add two shares of bytes, and eight of logs. |
 
 ## The checks
 
@@ -77,6 +101,6 @@ Only the first and the last were built.
 ## What it costs
 
 - A recovery past the share waits for one more wake of a guardian that holds the tailed facts, and of the phone that lacks them. It takes another for each 32 MiB of bypasses.
-- Guardians of 0.9.0 and of the first release with cells give none. Past the share, a recovery that meets a tail waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
+- Guardians of 0.9.0 and of the first release with cells give none. Past the share, a recovery that meets over 16 tails waits until one that holds the fact has upgraded. Nothing else shuts a release out: the phones' three messages are hints, a twin of the first release with cells is sent none, and no stored row has changed.
 - A guardian that has lost its data folder, and is past its share and its room for tails, cannot take back a fact that no other guardian holds and the mailbox has only with a tail. It then needs a new seat, as if the mailbox had been wiped.
 - A mailbox looks up one more row for each question. It keeps up to 33 MiB for each member and nine newcomers, outside the journal's own bound.

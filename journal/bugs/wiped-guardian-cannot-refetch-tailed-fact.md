@@ -15,4 +15,4 @@ That guardian closes for the recovery, which commits. Then it loses its data fol
 
 **What is left.** The room can be used up first, by a bad relay or by a thief who leaves more than 64 tails on the way. That guardian then waits as it did before. `known_issue_a_wiped_guardian_gets_its_facts_back_behind_more_than_64_tails` shows it.
 
-The other rule, one tail for each head that the vault remembers, was [built too](../one-tail-for-each-head.patch), against c0bbb5e9. It passes the case and the model, and nobody can use it up. It fails where a tail forks the log. Both rules together are the next thing to try.
+The other rule, one tail for each head that the vault remembers, was [built too](../one-tail-for-each-head.patch), against c0bbb5e9. It passes the case and the model, and nobody can use it up. It fails where a tail forks the log. [Both rules together](../tails.md#both-rules-together) are no cure either.

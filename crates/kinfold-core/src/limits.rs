@@ -138,6 +138,10 @@ pub const BRANCH_SHARES: usize = 22;
 /// The most branches with the retired ones, which take about 150 bytes of memory each. A device's
 /// index numbers them in 16 bits. A new device every month would use them up in 2,700 years.
 pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
+/// The most tails that a phone takes past its share while it is catching up.
+pub(crate) const REFETCHED_TAILS_MAX: u64 = GENERATION_BRANCHES_MAX as u64;
+/// The same while closings wait for facts. Those of eight guardians take half a share of bytes, and two of logs.
+pub(crate) const TAKEN_OVER_TAILS_MAX: u64 = REFETCHED_TAILS_MAX / 4;
 /// A mailbox adds no further step to a trail once it has this much, or has read facts of the second weight for it.
 pub(crate) const TRAIL_BYTES_FULL: usize = 16 << 10;
 pub(crate) const TRAIL_WEIGHT_BYTES_FULL: u64 = 8 << 20;

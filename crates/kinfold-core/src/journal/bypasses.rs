@@ -1,7 +1,7 @@
 //! Getting named facts past junk that shares their signature (R16).
 //!
 //! A run is signed only on its last fact. A thief can so leave a named fact on a mailbox with an unnamed *tail* behind it,
-//! and past its share only a phone that is catching up takes a few tails. Each guardian that holds the fact has it in a run of its own, though.
+//! and past its share a phone takes only a few tails. Each guardian that holds the fact has it in a run of its own, though.
 //! It signs for that run, and the mailbox passes this *bypass* on. It counts as that guardian's own gift, so all that
 //! a phone takes past its share is held by a guardian.
 

@@ -56,7 +56,7 @@ pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::{Kept, Work};
 pub(crate) use self::retired::Gone;
-pub(crate) use self::room::{Admission, Fill, Giver, Room, Shares, Starter};
+pub(crate) use self::room::{Admission, Fill, Giver, Room, Shares, Starter, TailRoom};
 pub(crate) use self::steps::{Compacted, STEP_BYTES};
 pub use self::supply::Miss;
 pub(crate) use self::supply::{Read, Supply};

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::branches::LogRoom;
 pub(crate) use self::branches::Starter;
 pub(crate) use self::shares::{Fill, Shares};
+pub(crate) use self::tails::TailRoom;
 use super::commits::Tenure;
 use super::{Journal, Place, Verdict};
 use crate::fact::Run;
@@ -39,8 +40,8 @@ pub(crate) struct Admission {
     pub share_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
-    /// The size of the room for tails, which only a phone that is catching up has.
-    pub tail_bytes: u64,
+    /// Only a phone has one.
+    pub tail_room: TailRoom,
     /// What the node has left for orphans, over all journals.
     pub orphan_bytes: u64,
     /// The size of a recovery's own room for saves.
@@ -109,7 +110,7 @@ impl Admission {
         allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
         share_bytes: u64::MAX,
-        tail_bytes: 0,
+        tail_room: TailRoom::NONE,
         orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
         spare_bytes: 0,
@@ -183,7 +184,7 @@ impl Journal {
         if takes_orphan && fits_reserve && fits_share {
             return Ok(Fit::Within(room));
         }
-        if is_needed && let Some(bytes) = self.tails_with(rows, (run, ids), terms.tail_bytes)? {
+        if is_needed && let Some(bytes) = self.tails_with(rows, (run, ids), terms.tail_room)? {
             return Ok(Fit::Tailed(used, bytes));
         }
         let is_unproven = is_needed || (takes_orphan && !fits_share);

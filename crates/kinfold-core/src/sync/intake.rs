@@ -210,9 +210,9 @@ impl Intake<'_> {
             Some(phone) => phone.is_behind || self.is_vouched_for(&run),
             None => run.weight_bytes() <= terms.share_bytes && self.is_vouched_for(&run),
         };
-        let is_behind = self.phone.is_some_and(|phone| phone.is_behind);
-        let tail_bytes = if is_behind { quota.tail_bytes() } else { 0 };
-        let terms = Admission { from, owed, tail_bytes, ..terms };
+        let tail_room = self.phone.map(|phone| quota.tail_room(self.journal, phone.is_behind));
+        let tail_room = tail_room.unwrap_or(terms.tail_room);
+        let terms = Admission { from, owed, tail_room, ..terms };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
     }

@@ -16,7 +16,7 @@
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::encode;
-use crate::journal::{Admission, Giver, Journal, Poll, Shares};
+use crate::journal::{Admission, Giver, Journal, Poll, Shares, TailRoom};
 use crate::limits::{
     CELL_RELAYS, DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX,
     STATEMENT_BYTES_MAX, UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
@@ -158,7 +158,7 @@ impl<'a> Quota<'a> {
                 reserve(beyond_bytes.saturating_mul(ROW_QUOTAS)),
             )
             .min(disk_bytes),
-            tail_bytes: 0,
+            tail_room: TailRoom::NONE,
             orphan_bytes: if is_phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if takes_deletes { spare_bytes } else { 0 },
@@ -169,9 +169,9 @@ impl<'a> Quota<'a> {
         }
     }
 
-    /// The room for tails of a phone that is catching up.
-    pub fn tail_bytes(&self) -> u64 {
-        Shares::of(self.limits).tail_bytes()
+    /// A phone's room for the journal's tails.
+    pub fn tail_room(&self, journal: &Journal, is_behind: bool) -> TailRoom {
+        journal.tail_room(Shares::of(self.limits), is_behind)
     }
 
     /// `share_bytes`, or less on a phone of which all guardians' shares would take more than half. That always leaves

@@ -48,7 +48,7 @@ impl Shares {
         bytes.saturating_add(self.quota_bytes / 8)
     }
 
-    /// What a phone that is catching up takes in tails, past its share. It is a quarter of the largest share.
+    /// The most that a phone takes in tails, past its share. It is a quarter of the largest share.
     pub fn tail_bytes(self) -> u64 {
         self.for_holders(self.quota_bytes).saturating_mul(2)
     }

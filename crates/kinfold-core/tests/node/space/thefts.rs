@@ -161,10 +161,20 @@ fn a_recovery_ends_though_the_only_guardian_that_had_facts_without_tails_is_wipe
 /// The new phone has room for the tail, and so signs a base that the guardians can never take.
 #[test]
 fn a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_lost() {
+    assert!(!gets_fact_with_no_bypass(QUOTA_BYTES / 3));
+}
+
+#[test]
+fn guardians_take_a_fact_that_nobody_gives_a_bypass_for_if_its_tail_fits_their_room() {
+    assert!(gets_fact_with_no_bypass(QUOTA_BYTES / 2));
+}
+
+/// Whether guardians with that quota hold the fact when the recovery has ended.
+fn gets_fact_with_no_bypass(quota_bytes: u64) -> bool {
     let (mut theft, [lost, ref others @ ..]) = (Theft::with_relays(1), GUARDIANS);
     theft.fill_guardians(others);
     let world = &mut theft.world;
-    world.set_quota(others, QUOTA_BYTES / 2);
+    world.set_quota(others, quota_bytes);
     world.set_quota(&[NEW, PHONES], 4 * QUOTA_BYTES);
     world.peers[OWNER].disk.restore_blocks(&theft.snapshots[0]);
     world.restart(OWNER);
@@ -183,7 +193,7 @@ fn a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_
     world.wake(&[others[0], others[1], others[2], others[0], lost, others[0], others[1]]);
     theft.finish(recovery, others);
     assert!(theft.world.fact_ids(NEW).contains(&tail.fact));
-    assert!(!theft.world.fact_ids(others[0]).contains(&named.fact));
+    theft.world.fact_ids(others[0]).contains(&named.fact)
 }
 
 /// Each seed draws who gets which fill, when mailboxes are wiped, and who is lost or sleeps.

@@ -7,15 +7,19 @@ use itertools::Itertools;
 
 use super::{Broken, require};
 use crate::journal::tests::*;
-use crate::journal::{Admission, Bypass, Cut, Giver, Place, Supply};
-use crate::limits::{GENERATION_BRANCHES_MAX, Limits};
+use crate::journal::{Admission, Bypass, Cut, Giver, Place, Shares, Supply, TailRoom};
+use crate::limits::{
+    GENERATION_BRANCHES_MAX, HOLDERS_MAX, Limits, REFETCHED_TAILS_MAX, TAKEN_OVER_TAILS_MAX,
+};
 use crate::sync::{Access, Intake, PhoneTerms, Quota};
 use crate::wire::{Header, Message, Stretch};
 
 const ARRIVES: Broken = "the phone gets every named fact";
 const IS_BOUNDED: Broken = "the phone takes only what the guardian holds";
 const RETURNS: Broken = "a wiped guardian gets back every named fact";
-const TAILS_ONLY: Broken = "a wiped guardian takes no junk but tails";
+const TAILS_ONLY: Broken = "a phone takes no junk but tails";
+
+const WHOLE_ROOM: TailRoom = TailRoom { parts: REFETCHED_TAILS_MAX, part_bytes: 16 << 10 };
 
 /// How the thief signs one fact of the log for one replica.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,9 +42,9 @@ enum Rule {
     /// The phone takes a bad relay's bypasses, as if its key were a guardian's.
     WithoutCheck,
     /// The guardian loses its data once the mailbox has its facts, and has this room for tails.
-    Wiped {
-        tail_bytes: u64,
-    },
+    Wiped(TailRoom),
+    /// The guardian's release has no bypasses, and the phone has this room for tails.
+    Earlier(TailRoom),
 }
 
 struct Case<'a> {
@@ -60,7 +64,49 @@ fn every_named_fact_passes_whatever_its_tails() {
 
 #[test]
 fn every_named_fact_passes_though_its_only_guardian_is_wiped() {
-    assert_eq!(check(3, Rule::Wiped { tail_bytes: 1 << 20 }), Ok(()));
+    assert_eq!(check(3, Rule::Wiped(WHOLE_ROOM)), Ok(()));
+}
+
+#[test]
+fn every_named_fact_passes_though_its_only_guardian_gives_no_bypass() {
+    assert_eq!(check(3, Rule::Earlier(room_for_take_over())), Ok(()));
+}
+
+#[test]
+fn the_rooms_of_all_guardians_for_a_take_over_fit_one_share() {
+    let (room, shares) = (room_for_take_over(), Shares::of(&Limits::phone()));
+    let share_bytes = shares.for_holders(shares.quota_bytes) * crate::limits::DEVICES_MAX as u64;
+    assert!(room.parts * room.part_bytes * (HOLDERS_MAX as u64 - 1) <= share_bytes);
+}
+
+#[test]
+#[should_panic = "the phone gets every named fact"]
+fn known_issue_a_take_over_passes_more_than_16_tails_though_no_guardian_gives_a_bypass() {
+    let tails = TAKEN_OVER_TAILS_MAX as usize + 1;
+    assert!(gets_past(tails, room_for_take_over(), false), "{ARRIVES}");
+}
+
+/// That of a phone which is not behind, while a closing waits.
+fn room_for_take_over() -> TailRoom {
+    let Replica { mut journal, .. } = People::new(1).replica();
+    journal.root.waiting = 1;
+    journal.tail_room(Shares::of(&Limits::phone()), false)
+}
+
+/// Whether a phone with `room` gets a log that the mailbox has with a tail behind each fact.
+fn gets_past(tails: usize, room: TailRoom, takes_head: bool) -> bool {
+    let (people, tailed) = (&People::new(1), &vec![Signed::WithTail; tails]);
+    let guardian = &vec![Signed::Here; tails];
+    let case = Case { people, rule: Rule::Whole, guardian, mailbox: tailed, held: 0 };
+    let heads = case.runs(guardian, 0).1;
+    let mut phone = case.refetch(&mut case.holder(tailed, 200), room);
+    if takes_head {
+        phone.take(
+            &case.runs(tailed, 200).0[tails - 1],
+            Admission { owed: true, ..Admission::UNLIMITED },
+        );
+    }
+    phone.journal.not_held(&mut phone.rows, &heads).unwrap().is_empty()
 }
 
 /// A bad relay has a tail behind each fact, and so a branch for each.
@@ -69,8 +115,11 @@ fn a_wiped_guardian_takes_only_so_many_tails_and_so_many_bytes_of_them() {
     let (people, tailed) = (&People::new(1), &[Signed::WithTail; 2 * GENERATION_BRANCHES_MAX]);
     let case = Case { people, rule: Rule::Whole, guardian: tailed, mailbox: tailed, held: 0 };
     let one_bytes = people.run(0, None, &[], &[0]).0.weight_bytes();
-    for (tail_bytes, tails) in [(1 << 20, GENERATION_BRANCHES_MAX), (3 * one_bytes, 3)] {
-        let mut guardian = case.refetch(&mut case.holder(tailed, 200), tail_bytes);
+    let small = TailRoom { parts: 3 * one_bytes, part_bytes: 1 };
+    for (room, tails) in
+        [(WHOLE_ROOM, GENERATION_BRANCHES_MAX), (small, 3), (room_for_take_over(), 16)]
+    {
+        let mut guardian = case.refetch(&mut case.holder(tailed, 200), room);
         assert_eq!(guardian.journal.fact_ids(&mut guardian.rows).unwrap().len(), 2 * tails);
     }
 }
@@ -78,11 +127,14 @@ fn a_wiped_guardian_takes_only_so_many_tails_and_so_many_bytes_of_them() {
 #[test]
 #[should_panic = "a wiped guardian gets back every named fact"]
 fn known_issue_a_wiped_guardian_gets_its_facts_back_behind_more_than_64_tails() {
-    let (people, tailed) = (&People::new(1), &[Signed::WithTail; GENERATION_BRANCHES_MAX + 1]);
-    let (rule, guardian) = (Rule::Wiped { tail_bytes: 1 << 20 }, &tailed.map(|_| Signed::Here));
-    let case = Case { people, rule, guardian, mailbox: tailed, held: 0 };
-    let Replica { journal, rows, .. } = &mut case.refetch(&mut case.holder(tailed, 200), 1 << 20);
-    assert!(journal.not_held(rows, &case.runs(guardian, 0).1).unwrap().is_empty(), "{RETURNS}");
+    assert!(gets_past(GENERATION_BRANCHES_MAX + 1, WHOLE_ROOM, false), "{RETURNS}");
+}
+
+/// The rule that was tried for that, and is not built.
+#[test]
+fn a_further_tail_for_each_remembered_head_only_moves_the_bound_by_one() {
+    let passes = [1, 2].map(|more| gets_past(GENERATION_BRANCHES_MAX + more, WHOLE_ROOM, true));
+    assert_eq!(passes, [true, false]);
 }
 
 #[test]
@@ -90,7 +142,8 @@ fn each_part_of_the_rule_is_needed() {
     assert_eq!(check(2, Rule::WithoutBypasses), Err(ARRIVES));
     assert_eq!(check(2, Rule::WithoutNaming), Err(ARRIVES));
     assert_eq!(check(2, Rule::WithoutCheck), Err(IS_BOUNDED));
-    assert_eq!(check(2, Rule::Wiped { tail_bytes: 0 }), Err(RETURNS));
+    assert_eq!(check(2, Rule::Wiped(TailRoom::NONE)), Err(RETURNS));
+    assert_eq!(check(2, Rule::Earlier(TailRoom::NONE)), Err(ARRIVES));
 }
 
 #[test]
@@ -129,16 +182,12 @@ impl Case<'_> {
                 assert_eq!(mailbox.run(&run), Verdict::Stored);
             }
         }
-        if let Rule::Wiped { tail_bytes } = self.rule {
-            guardian = self.refetch(&mut mailbox, tail_bytes);
-            let Replica { journal, rows, .. } = &mut guardian;
-            require(journal.not_held(rows, named).unwrap().is_empty(), RETURNS)?;
-            let tailed = self.guardian.iter().chain(self.mailbox);
-            let tails = tailed.filter(|it| matches!(it, Signed::WithTail)).count();
-            require(
-                journal.fact_ids(rows).unwrap().len() <= self.guardian.len() + tails,
-                TAILS_ONLY,
-            )?;
+        match self.rule {
+            Rule::Wiped(room) => guardian = self.pass_tails(&mut mailbox, room, named, RETURNS)?,
+            Rule::Earlier(room) => {
+                return self.pass_tails(&mut mailbox, room, named, ARRIVES).map(drop);
+            }
+            _ => {}
         }
         self.trace(&mut phone);
         self.lie_to(&mut phone);
@@ -160,6 +209,23 @@ impl Case<'_> {
         require(phone.journal.not_held(&mut phone.rows, named).unwrap().is_empty(), ARRIVES)
     }
 
+    /// A phone that has got `named` with no bypass.
+    fn pass_tails(
+        &self,
+        mailbox: &mut Replica,
+        room: TailRoom,
+        named: &[Head],
+        lacks: Broken,
+    ) -> Result<Replica, Broken> {
+        let mut phone = self.refetch(mailbox, room);
+        let Replica { journal, rows, .. } = &mut phone;
+        require(journal.not_held(rows, named).unwrap().is_empty(), lacks)?;
+        let tailed = self.guardian.iter().chain(self.mailbox);
+        let tails = tailed.filter(|it| matches!(it, Signed::WithTail)).count();
+        require(journal.fact_ids(rows).unwrap().len() <= self.guardian.len() + tails, TAILS_ONLY)?;
+        Ok(phone)
+    }
+
     /// Proves all of the named log to `phone`.
     fn trace(&self, Replica { journal, rows, .. }: &mut Replica) {
         let (runs, heads) = self.runs(&vec![Signed::Here; self.guardian.len()], 0);
@@ -167,14 +233,14 @@ impl Case<'_> {
         runs.iter().rev().for_each(|run| journal.take_step(rows, run).unwrap());
     }
 
-    /// The guardian after a wipe, once its share is full again and it has been offered the mailbox's stored runs.
-    fn refetch(&self, mailbox: &mut Replica, tail_bytes: u64) -> Replica {
+    /// A phone with none of the log and a full share, once it has been offered the mailbox's stored runs.
+    fn refetch(&self, mailbox: &mut Replica, tail_room: TailRoom) -> Replica {
         let mut guardian = self.people.replica();
         self.trace(&mut guardian);
         let terms = Admission {
             room_bytes: 0,
             share_bytes: 0,
-            tail_bytes,
+            tail_room,
             from: Giver::Relay,
             owed: true,
             ..Admission::UNLIMITED

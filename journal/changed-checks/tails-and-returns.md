@@ -1,0 +1,6 @@
+# Checks that changed with the room for a take-over's tails, and with refused additions
+
+| Check | Change |
+| --- | --- |
+| `a_recovery_ends_though_the_only_guardian_that_had_a_fact_without_its_tail_is_lost` | Its tail now fits the guardians' [room](../tails.md#a-take-over-with-no-bypass), so the second base was no longer needed. Their quota is a third in place of a half, and the demands are the same. With a half, a second test demands that they get the fact. |
+| The case `sleeping-remover-starves-readded-tablet` | It took the addition for set-up. It now also accepts [a refusal](../bugs/sleeping-remover-starves-readded-tablet.md) that names the sleeper, and then adds the tablet once that has woken. Either way the tablet must get its data, and now also keep its seat after the sleeper's wake. Both requests are synced to the end, and not for a second. |
