@@ -9,4 +9,5 @@
 - **Tests:** `a_wiped_device_waits_two_minutes_for_the_busy_relay_with_its_last_save_and_names_it`, `short_wakes_end_that_wait_too_and_the_save_comes_back_unless_it_is_replaced`
   and `a_relay_that_stays_busy_with_the_thiefs_film_holds_no_revocation_back`.
 - **Cost:** after those two minutes, a read can show the value from before the device's own pending save, until that arrives.
-- **Left:** a device whose later saves are parked behind the missing one still waits. That takes damage to both copies of a save, and a relay that has it and stays busy. `known_issue_a_device_with_parked_saves_goes_on_though_a_relay_stays_busy` shows it.
+- **Parked saves:** a device whose later saves were parked behind the missing one still waited for good. It now goes on in the same way. They lie in the log whose end it lacks, so a new save of their key dismisses them too, and they become orphans only once no peer names the missing one.
+  `a_device_with_parked_saves_goes_on_though_a_relay_stays_busy_and_loses_none` and `parked_saves_become_orphans_if_that_relay_loses_what_they_wait_for` show both ends. Reads do not show the parked saves meanwhile.

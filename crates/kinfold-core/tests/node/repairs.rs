@@ -521,8 +521,32 @@ fn an_original_that_comes_back_is_replaced_by_the_save_that_kept_it_and_undoes_n
 }
 
 #[test]
-#[should_panic(expected = "it still waits")]
-fn known_issue_a_device_with_parked_saves_goes_on_though_a_relay_stays_busy() {
+fn a_device_with_parked_saves_goes_on_though_a_relay_stays_busy_and_loses_none() {
+    let mut world = parked_behind_a_busy_relay();
+    world.peers[PHONES].config.limits = Config::default().limits;
+    world.restart(PHONES);
+    world.only(&ROSTER);
+    world.run_for(600_000);
+    for phone in [OWNER, SECOND] {
+        assert!(world.settled(phone, "film") == [bytes(1, 3_000_000)]);
+        assert!(world.settled(phone, "clip") == [bytes(3, 100_000)]);
+        assert_eq!(world.settled(phone, "photo"), [b"later"]);
+    }
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 0));
+}
+
+#[test]
+fn parked_saves_become_orphans_if_that_relay_loses_what_they_wait_for() {
+    let mut world = parked_behind_a_busy_relay();
+    world.peers[PHONES].config.limits = Config::default().limits;
+    wipe_relay(&mut world);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["clip"]);
+    assert!(world.settled(SECOND, "clip") == [bytes(3, 100_000)]);
+    assert_eq!(world.settled(SECOND, "photo"), [b"later"]);
+}
+
+/// Only a busy relay has the owner's film. Its photo and clip are parked, and it has replaced the photo since.
+fn parked_behind_a_busy_relay() -> World {
     let (mut world, relay) = (World::new(2), PHONES);
     world.only(&[]);
     world.set_online(relay + 1, false);
@@ -530,6 +554,7 @@ fn known_issue_a_device_with_parked_saves_goes_on_though_a_relay_stays_busy() {
     for (seed, key) in [(1, "film"), (2, "photo")] {
         world.put(OWNER, key, &bytes(seed, 3_000_000));
     }
+    world.put(OWNER, "clip", &bytes(3, 100_000));
     let row = run_keys(&world).iter().position(|row| !before.contains(row)).unwrap();
     world.wake(&[OWNER]);
     world.only(&[]);
@@ -540,4 +565,7 @@ fn known_issue_a_device_with_parked_saves_goes_on_though_a_relay_stays_busy() {
     world.only(&[OWNER]);
     world.run_for(3_600_000);
     assert_eq!(world.status(OWNER).phase, Phase::Active, "it still waits");
+    world.put(OWNER, "photo", b"later");
+    world.run_for(60_000);
+    world
 }

@@ -108,11 +108,12 @@ impl Repairer<'_> {
             && heard.has_fetched
             && !is_behind
             && heard.has_waited_in_vain(self.env, journal, (Awaited::OwnSaves, 0), &missing)?;
-        let awaits_large =
-            is_asked && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head));
+        let awaits_large = unsure
+            && is_asked
+            && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
+            && self.env.parked(journal.id)?.is_empty();
         // Its next saves dismiss those, so they need not hold those up.
-        let saves_meanwhile =
-            unsure && (awaits_large || is_overdue) && self.env.parked(journal.id)?.is_empty();
+        let saves_meanwhile = awaits_large || is_overdue;
         if (unsure, saves_meanwhile) != (device.unsure, device.saves_meanwhile) {
             let was_refusing = device.unsure && !device.saves_meanwhile;
             self.env.vault.device_mut(journal.id)?.review_missing(unsure, saves_meanwhile);
