@@ -21,7 +21,9 @@
 A kill that tears a header, or two large writes at once, also still needs `--refill`.
 
 **Tests.** `a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on`, `a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is`, and the case of this name.
-That now tears a record in each run, with a limit on the file's size.
+That now tears a record in each run, with a limit on the file's size. Its first form, with five real kills, passed 8 of 8 runs.
+
+**The same fault in an upgrade,** which the tester of the operator's tools (a model) found: such a relay put the journal out of date when it was upgraded in place. The same rule cures that.
 
 **Cost.** None in speed or formats.
 
