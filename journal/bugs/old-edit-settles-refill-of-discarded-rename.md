@@ -23,5 +23,6 @@ A batch is now also completed if its rest has the last name of a value. A recove
 
 **Cost.** Discarding a new name takes the value's room once more, so it can answer `full`. Discarding the old name afterwards takes it again, until a compaction. A discard reads the other keys of its batch.
 
-**Left.** A discard by an earlier release does none of this. Nor does a `put` or `delete` of the new name, which ends the value as it would after the move.
+**Left.** A discard by an earlier release does none of this. Nor does a `put` or `delete` of the new name, which ends the value as it would after the move: `known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted`.
+Those calls would have to save a value under a key that the app has not named. That undoes another device's delete of it, holds a note up behind a film, and cannot be done in a full journal.
 A put and a delete that were saved one by one are no move, so such a delete still ends the value if an edit by 0.9.0 settles it.

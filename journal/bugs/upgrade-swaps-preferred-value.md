@@ -14,4 +14,4 @@ Dropping the count was rejected. Two values then change places when a later writ
 
 **Cost.** None.
 
-**Left.** If an upgraded device saves a note under the old name of a large value, and another edits that key meanwhile, a device that has yet to upgrade can prefer the other of the two. Both show on each.
+**Left.** If an upgraded device saves a note under the old name of a large value, and another edits that key meanwhile, a device that has yet to upgrade can prefer the other of the two. Both show on each. `released-tablet-prefers-another-value` shows this.

@@ -928,6 +928,16 @@ fn a_value_keeps_its_old_name_if_its_move_settles_after_the_new_name_was_discard
 }
 
 #[test]
+#[should_panic(expected = "the value has neither name")]
+fn known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted() {
+    let mut world = with_orphans_that_will_settle(b"will", &[will_renamed().into()]);
+    world.call(SECOND, |node| node.delete(&"new".into())).unwrap();
+    with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
+    assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
+    assert_eq!(recovered(&mut world), ["will"], "the value has neither name");
+}
+
+#[test]
 fn the_other_half_of_a_discarded_swap_stays_an_orphan_that_cannot_be_kept() {
     let swap = vec![put("other", b"will"), put("old", b"list")];
     let mut world = with_orphans_that_will_settle(b"will", &[swap]);
