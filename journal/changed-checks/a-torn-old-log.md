@@ -3,3 +3,7 @@
 | Check | Was | Is |
 | --- | --- | --- |
 | The case `killed-old-relay-is-called-damaged` | Five kills amid uploads, which [harmed the log in 7 of 8 runs](../bugs/killed-old-relay-is-called-damaged.md). | A limit on the file's size stops one write, and the set-up fails unless it has. What it demands of the import is unchanged. The hole that a kill can leave has a unit test. |
+
+**Second reader** (a model): as strict about the import, and surer of its one torn record, but narrower. It no longer plays several kills in one log, or the hole that a real 0.9.0 leaves. The unit test makes its hole by hand, in a log that today's code wrote.
+A torn header, or two large writes at once, [still needs `--refill`](../bugs/killed-old-relay-is-called-damaged.md). The old case could meet those and the new one cannot. The manual of 6ebbfb12 had them under a known issue, whose row has gone.
+To mend it, tear two records in the case, and keep a row and an expected failure for the kills that are left.

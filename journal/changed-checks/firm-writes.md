@@ -57,3 +57,5 @@ The model, `assert_has_values` and the tests of the history are stricter. Two te
 - **The tests of keeping and discarding what is "in doubt" now use orphans of pending puts.** Those are stored alike but end by another rule. A true doubt is kept only in `placing.rs`, with room to spare.
 
 **Since this reading,** the simulator's checker objects to an orphan whose value the former identity has only as a settled one, or not at all. It still allows the orphan of a pending value that another has replaced.
+
+**Second reader** (a model): stricter. One demand was added and none removed. It is skipped on a device that can read only stale data, and says nothing of a surplus orphan of a delete.

@@ -5,3 +5,11 @@ That seat [never clears a wait](../bugs/newcomer-reviews-before-it-hears.md), so
 
 The story now also gives yeses if a deal has re-seated a guardian's phone during a wait that is still open. It reads this from the commits, and not from what the device asks for.
 The 130 days, the workload and the demand that every replaced value goes are unchanged. [Seed 34000113](../bugs/replaced-value-is-never-dropped.md) showed the need. With this change alone, 6ebbfb12 draws the same story and passes, after three yeses.
+
+**Second reader** (a model): looser. The reason is real, but the exemption is wider than the reason, and the manual did not have it.
+That a newcomer asks after its own old seat was decided before this seed, but only the journal says so. The manual of 6ebbfb12 names only a leaver that is lost (`guarantees.md`), and today's does too.
+
+- After one new seat amid a wait, every guardian says yes to every release for all 130 days. That includes later compactions, which no leaver can bar, and rosters in which the guardians who stayed are a quorum. So such a story no longer catches a compaction that needs a yes without cause, or a sound leaver that fails to clear a wait. The older exemption for a lost leaver is as wide.
+- This seed shows it: 6ebbfb12 passes the new story, though it has [the second cause](../bugs/replaced-value-is-never-dropped.md), which is a bug. That was fixed and has its own test, so the change was not made in place of a fix. The third cause is neither fixed nor in the manual, and the same yeses cover it.
+
+To mend it, let only guardians that were seated during a wait say yes, only to a release of that wait, and only if the others are no quorum. Name the old seat, and a change after the wait is over, in that row of `guarantees.md`.

@@ -8,3 +8,5 @@
 To mend it, make the same reads before the restart too, and demand that the new name has no value yet.
 
 **Since this reading,** the reads are made before and after the restart, and the new name must have no value meanwhile.
+
+**Second reader** (a model): both are mended. Every former read is made on each side of the restart, and the new name must be empty in all three scopes.

@@ -7,3 +7,13 @@
 The old bound [was stricter than the promise](../bugs/small-relay-passes-its-limit.md), and no relay could keep it without giving up confirmed saves.
 Every other trial has the old bound, and what phones give still counts against it in all.
 It is looser in one thing: those bytes stay allowed for the rest of the trial, even if a compaction frees them.
+
+**Second reader** (a model): looser, for a sound reason, but by more than this page says. It is no exemption for one seed. The manual of 6ebbfb12 already let a relay of a cell pass 5/4 with what its twins have taken (`limits.md`), though it also listed this seed as a known issue. The new check has a cap, which the manual lacks.
+It no longer catches three things.
+
+- **A relay that takes too much from phones, once its excess has gone.** `twins_excess_bytes` only grows, and outlasts a wipe, a put-back and a compaction. Phones may then fill that allowance, so what they give does not always count against the old bound. The manual does not allow that.
+- **A relay that stores more than its twins had.** The allowance is the relay's own growth during any frame of a twin, so a duplicate or a leak there excuses itself, up to the cap. The manual does not allow that either.
+- **An excess in a cell that has lost no disk.** `put_back` also names a relay with one rotten row, and a relay of any cell counts for all. The excess from before the fault is then allowed too. The manual allows this one.
+
+To mend it, lower the allowance after each step to what the relay still holds past 5/4, and keep it with a disk's snapshot. Count only a wiped, replaced or put-back disk of the same cell. Demand that what a twin's frame adds is no more than the weight of the goods in it that the relay lacked.
+The new unit test pins the sum, but neither the counting nor when it applies. A planted relay that takes from phones past its reserve, after two fillings and a wipe, would show both.
