@@ -1,6 +1,6 @@
 # `recover` said "this phone is not recovering" as its recovery ended
 
-**Found by** one run of a case, and confirmed by reading.
+**Seen** once, and explained by reading. It has not been reproduced.
 
 **Cause.** The command asked for the operation's state, and then for its progress. A running `serve` can end the recovery in between, and there is then no progress. `recover --wait` already allowed for that.
 

@@ -1,6 +1,6 @@
 # A stolen device read a third device's save if its remover's new key won the epoch
 
-**Found by** a fixer (a model), as the twin of [the remover's own save](removers-new-key-lets-thief-read.md).
+**Found** as the twin of [the remover's own save](removers-new-key-lets-thief-read.md).
 
 **How it showed.** Ann's `replace-key` was out when she removed the stolen phone. She changed a password on her tablet. One relay was down until the new key had won. Guardians gave it the save, and it gave that to the thief.
 
