@@ -49,7 +49,7 @@ So a restore checks only each fact, and saves all large values first.
 Positions may still take a few more bytes than they did. A higher `journal_bytes_max` then helps.
 
 A restore that failed halfway had to abandon its draft, and so lost the acceptances of an empty one. It now adds up its facts as it reads the pages, to the byte, and refuses before it saves any.
-An estimate would not do: too high, it refuses a brimful backup, and too low, it loses the draft. A draft that has lost its folder also lists its lost saves, so it can still be abandoned, and the next try fits.
+An estimate would not do: too high, it refuses a brimful backup, and too low, it loses the draft. A draft that has lost its folder also lists its lost saves, and [those lists are weighed too](bugs/restore-that-does-not-fit-abandons-draft.md).
 
 ## The key
 

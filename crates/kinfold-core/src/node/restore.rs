@@ -5,7 +5,7 @@
 
 use super::Node;
 use super::env::stretches::Imprint;
-use super::owner::values::body::{Mutation, Value};
+use super::owner::values::body::{Dismissed, Mutation, Value};
 use super::owner::values::upload::Spool;
 use super::owner::values::write::{Lost, check_length, check_own_key};
 use crate::crypto::DataKey;
@@ -16,7 +16,7 @@ use crate::journal::{Journal, Shares};
 use crate::limits::CHUNK_BYTES;
 use crate::proposal::Span;
 use crate::rows::missing;
-use crate::{BackupKey, BackupSummary, Error, Lane, Phase, Result};
+use crate::{BackupKey, BackupSummary, Error, Key, Lane, Phase, Result};
 
 /// A backup that is being read. Nothing of it shows until it is finished.
 pub struct Restore {
@@ -43,11 +43,21 @@ struct Weight {
 const SEALING_BYTES: u64 = 2 + DataKey::OVERHEAD_BYTES as u64;
 
 impl Weight {
-    fn add(&mut self, page: &Page, imprint: Imprint) {
-        let write = |key, value| Mutation::encode(key, value, imprint, Some(&Vec::new())).len();
+    /// `list_of` says which lost saves the write of a key lists.
+    fn add(
+        &mut self,
+        page: &Page,
+        imprint: Imprint,
+        mut list_of: impl FnMut(&Key) -> Result<Option<Dismissed>>,
+    ) -> Result<()> {
+        let mut write = |key, value| {
+            list_of(key).map(|list| Mutation::encode(key, value, imprint, list.as_ref()).len())
+        };
         match page {
             Page::Values(values) => {
-                values.iter().for_each(|(key, it)| self.add_fact(write(key, Value::Whole(it))));
+                for (key, value) in values {
+                    self.add_fact(write(key, Value::Whole(value))?);
+                }
             }
             Page::Chunk { key, bytes, chunk } => {
                 self.add_fact(chunk.len());
@@ -55,12 +65,13 @@ impl Weight {
                 Span::extend(&mut self.spans, self.bulk_facts);
                 if self.spans[0].count == bytes.div_ceil(CHUNK_BYTES as u64) {
                     let spans = std::mem::take(&mut self.spans);
-                    self.add_fact(write(key, Value::Chunks { bytes: *bytes, spans }));
+                    self.add_fact(write(key, Value::Chunks { bytes: *bytes, spans })?);
                     self.bulk_facts += 1;
                 }
             }
             Page::First { .. } | Page::Last => {}
         }
+        Ok(())
     }
 
     fn add_fact(&mut self, plain_bytes: usize) {
@@ -85,7 +96,12 @@ impl Node {
     pub fn restore_piece(&mut self, restore: &mut Restore, bytes: &[u8]) -> Result<()> {
         let read = self.check_restore(restore).and_then(|()| {
             restore.reader.read(bytes, |page, plain| {
-                restore.weight.add(page, self.env.imprint(self.env.now.wall_s));
+                let imprint = self.env.imprint(self.env.now.wall_s);
+                let has_draft = self.has_draft_to_fill()?;
+                restore.weight.add(page, imprint, |key| match has_draft {
+                    true => self.restored_list(key).map(|(_, list)| list),
+                    false => Ok(Some(Vec::new())),
+                })?;
                 match page {
                     Page::First { source, .. } => {
                         restore.salt = source.salt;
@@ -152,6 +168,15 @@ impl Node {
         }
     }
 
+    fn restored_list(&mut self, key: &Key) -> Result<(Lost, Option<Dismissed>)> {
+        self.with_unsealed(self.env.own()?, |node, it| node.owner().restored_list(it, key))
+    }
+
+    fn save_restored(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<()> {
+        let (lost, _) = self.restored_list(key)?;
+        self.mutate(key, lane, value, lost).map(drop)
+    }
+
     /// These were saved before, so each fact needs only its own room, and may use what is kept for small values.
     fn save_pages(&mut self, spool: &Spool) -> Result<()> {
         let (mut spans, mut saved) = (Vec::new(), 0);
@@ -159,7 +184,9 @@ impl Node {
             let plain = self.owner().unspool(spool, index)?;
             match decode(&plain).ok_or_else(missing)? {
                 Page::Values(values) => {
-                    values.iter().try_for_each(|(key, value)| self.put(key, value).map(drop))?;
+                    for (key, value) in &values {
+                        self.save_restored(key, Lane::Main, Value::Whole(value))?;
+                    }
                 }
                 Page::Chunk { key, bytes, chunk } => {
                     self.add_chunk(&key, &mut spans, chunk)?;
@@ -167,12 +194,7 @@ impl Node {
                     if saved == bytes {
                         let (spans, bytes) =
                             (std::mem::take(&mut spans), std::mem::take(&mut saved));
-                        self.mutate(
-                            &key,
-                            Lane::Bulk,
-                            Value::Chunks { bytes, spans },
-                            Lost::Dismiss,
-                        )?;
+                        self.save_restored(&key, Lane::Bulk, Value::Chunks { bytes, spans })?;
                     }
                 }
                 Page::First { .. } | Page::Last => {}

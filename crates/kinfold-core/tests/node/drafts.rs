@@ -306,9 +306,29 @@ fn the_backup_of_a_brimful_draft_fits_the_same_quota() {
 
 #[test]
 fn a_backup_that_just_does_not_fit_leaves_an_empty_draft_alone() {
+    restore_into_the_least_quota(0);
+}
+
+#[test]
+fn a_backup_that_just_does_not_fit_leaves_alone_a_draft_that_has_lost_its_folder() {
+    restore_into_the_least_quota(3);
+}
+
+#[test]
+fn a_backup_fills_a_draft_that_has_lost_the_saves_of_many_sittings() {
+    restore_into_the_least_quota(40);
+}
+
+/// Raises the quota byte by byte, for a draft that has lost its folder after saving in `sittings`, if any.
+fn restore_into_the_least_quota(sittings: u8) {
     let mut world = draft();
     let (file, saved) = (back_up(&mut world), values(&mut world, OWNER));
     let journal = world.call(NEW, Node::create_identity).unwrap();
+    for sitting in 0..sittings {
+        saved.keys().for_each(|key| _ = world.call(NEW, |it| it.put(key, &[sitting])).unwrap());
+        (sitting + 1 == sittings).then(|| world.peers[NEW].disk.wipe());
+        world.restart(NEW);
+    }
     let value_bytes = saved.values().flatten().count() as u64;
     let fits = (value_bytes..).find(|quota| {
         world.set_quota(&[NEW], *quota);

@@ -46,7 +46,7 @@ type End = (Option<Sitting>, Option<Dismissed>, Option<Head>, Option<Origin>);
 /// The writes of its key that a write replaces, whether or not they are its ancestors (R5). Its author
 /// cannot name a parent that went with its data folder, nor another device's unsettled write, which would
 /// settle a thief's too.
-pub(in crate::node::owner) type Dismissed = Vec<Stretch>;
+pub(in crate::node) type Dismissed = Vec<Stretch>;
 
 /// Stands where a write of 0.7.0 has the length of its list, which is never this long.
 const IMPRINTED: u8 = 126;

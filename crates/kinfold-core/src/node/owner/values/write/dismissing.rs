@@ -91,6 +91,22 @@ impl Owner<'_> {
         self.place_write(journal, (key, Writing::Put), Lane::Bulk, own).map(drop)
     }
 
+    /// How a restored value of `key` treats this phone's lost saves, and what it then lists. With too many to tell
+    /// apart it keeps them, as a conditional save does, since a draft has no other way out.
+    pub(in crate::node) fn restored_list(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<(Lost, Option<Dismissed>)> {
+        let device = self.writer(journal)?;
+        let log = self.own_log(journal, &device, Lane::Main)?;
+        let mut list = |own| Ok((own, self.dismissed(journal, key, log, &[], own)?));
+        match list(Lost::Dismiss) {
+            Err(Error::Refused(_)) => list(Lost::Keep),
+            listed => listed,
+        }
+    }
+
     /// The list for `stretches` of current seats. Such a seat's snapshot can still have a save
     /// acknowledged, so this fails rather than join any that the key's newest `writes` have not.
     fn name_exactly(
