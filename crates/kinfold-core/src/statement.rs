@@ -276,6 +276,11 @@ impl Statement {
         )
     }
 
+    /// Whether the key of its author's seat has signed it.
+    pub fn is_by_seat(&self, journal: JournalId) -> bool {
+        self.signature.verify(&self.author.0, &self.digest(journal))
+    }
+
     pub fn kind(&self) -> Kind {
         match &self.body {
             Body::Vote { .. } => Kind::Vote,

@@ -206,6 +206,8 @@ pub(crate) enum Message {
     /// From a mailbox, ahead of the same [`Stamp`](Self::Stamp) of another generation: it has lost nothing since the
     /// one in the question.
     Unbroken(Stamp),
+    /// Ahead of an answer that may bring goods, and of a phone's unasked ones: the start of the sender's identity.
+    Identity(Digest),
 }
 
 /// The least goes first.
@@ -492,6 +494,7 @@ impl Message {
                 | Self::Bypass(_)
                 | Self::Alone
                 | Self::Unbroken(_)
+                | Self::Identity(_)
         )
     }
 

@@ -90,4 +90,6 @@ pub enum Cause {
     OutOfTime,
     /// The identity is not founded, so no peer takes its saves. They are on this phone alone.
     Draft,
+    /// The peer holds another identity under this journal's id, because one draft was founded twice.
+    AnotherIdentity,
 }

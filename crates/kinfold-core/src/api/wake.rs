@@ -80,6 +80,8 @@ pub enum Cause {
     OutOfTime,
     /// The identity is not founded, so no peer takes its saves. They are on this phone alone.
     Draft,
+    /// The peer holds another identity under this journal's id, because one draft was founded twice.
+    AnotherIdentity,
 }
 
 const LATE_CANCEL: &str = "this device cancelled after a consent or an approval, so that can come too \
@@ -106,6 +108,9 @@ impl fmt::Display for Shortfall {
                 "what answers for {peer} is not a relay, or is an overloaded one of 0.8.0"
             ),
             Cause::AnotherKey => write!(f, "what answers for {peer} has another key"),
+            Cause::AnotherIdentity => {
+                write!(f, "{peer} holds another identity, because one draft was founded twice")
+            }
             Cause::AnotherVersion => {
                 write!(f, "{peer} is older than this app, and needs an upgrade")
             }

@@ -64,7 +64,7 @@ impl Env {
                 let mut devices = journal.epoch.devices.iter();
                 let own =
                     devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
-                if foreign && own && run.log.device_stream() >= record.device.stream {
+                if foreign && own && record.must_hold_all_of(run.log) {
                     self.lose_seats(id)?;
                 } else if self.config.report_held && record.role != Role::Device {
                     self.held.push(Event::Held(id, ids.clone()));

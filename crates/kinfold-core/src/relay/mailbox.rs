@@ -33,8 +33,8 @@ use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sign_in::LOOK_UP_GENERATION;
 use crate::sync::{
-    Access, Arrivals, Intake, Push, Reader, Review, Session, answer, is_source, named_phones,
-    proposed_phones, seatings_of, unnamed_phones,
+    Access, Arrivals, Intake, Push, Reader, Review, Session, answer, is_another_identity,
+    is_source, named_phones, proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, OpenGaps, Stamp, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
@@ -127,11 +127,14 @@ impl Before {
     }
 }
 
-/// Whether it means nothing to a relay, though a phone may say it.
+/// Whether it needs no handling by a relay, though a phone may say it.
 fn is_ignored(message: &Message) -> bool {
     matches!(
         message,
-        Message::Vouch(_) | Message::Full { is_final: false } | Message::NeedsUpgrade(_)
+        Message::Vouch(_)
+            | Message::Full { is_final: false }
+            | Message::NeedsUpgrade(_)
+            | Message::Identity(_)
     )
 }
 
@@ -173,9 +176,15 @@ impl Mailbox {
     }
 
     /// Takes the messages of one frame.
-    pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
+    pub fn handle(&mut self, caller: &mut Caller, mut messages: Vec<Message>) -> Result<()> {
         self.with(caller.relay, |mailbox, replica| {
             mailbox.effects.shows = true;
+            let ours = replica.journal.identity();
+            if messages.iter().any(|it| is_another_identity(ours, it.identity())) {
+                messages.retain(|it| !it.is_goods());
+                // The phone then asks, and hears why.
+                caller.session.send(mailbox.id, &Message::Missed);
+            }
             // Saves that come ahead of a question could make up the version that it brings.
             if let [_, .., Message::Ask(ask)] = &messages[..]
                 && replica.journal.root.chain > 0

@@ -44,6 +44,10 @@ pub(crate) fn answer(
     counters: &mut Counters,
 ) -> Result<()> {
     let (id, holds) = (journal.id, journal.digest());
+    // The same digest shows the same identity.
+    if access > Access::None && ask.holds != holds && (ask.is_live || ask.detail.is_some()) {
+        journal.name_identity(session.writer(id));
+    }
     if journal.root.halted && access < Access::Full {
         if session.is_crowded() {
             session.send_busy(id, counters);

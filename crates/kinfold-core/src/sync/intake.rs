@@ -187,8 +187,7 @@ impl Intake<'_> {
             journal.try_commit(rows)?;
         }
         // It may be older than the one that is held, and so not have been checked.
-        taken.proves_stale |= forgot
-            && statement.signature.verify(&statement.author.0, &statement.digest(journal.id));
+        taken.proves_stale |= forgot && statement.is_by_seat(journal.id);
         taken.early.extend(
             (verdict == Verdict::NeedsFacts).then(|| (statement.slot(), statement.version)),
         );

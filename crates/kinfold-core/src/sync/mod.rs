@@ -8,6 +8,7 @@ mod access;
 mod chunks;
 mod compare;
 mod gate;
+mod identities;
 mod intake;
 mod key_shares;
 mod news;
@@ -27,6 +28,7 @@ pub(crate) use self::chunks::{
 };
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
+pub(crate) use self::identities::is_another_identity;
 pub(crate) use self::intake::{Intake, PhoneTerms, Taken, is_source, receipt_heads};
 pub(crate) use self::news::Push;
 pub(crate) use self::order::{Arrivals, Awaited};

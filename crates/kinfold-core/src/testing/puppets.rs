@@ -383,6 +383,7 @@ impl Call {
             ) => {}
             // A relay of 0.9.0 asks this, and today's phones do not reply either.
             (Message::Canvass(_), _) => {}
+            (Message::Identity(_), _) => {}
             (Message::Run(run), Some(fetch)) => {
                 let mut bodies = (run.first..).zip(&run.bodies);
                 if (run.log, run.first) != (LOG, fetch.next)

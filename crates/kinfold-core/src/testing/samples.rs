@@ -154,6 +154,7 @@ pub fn each_message() -> Vec<Message> {
         })),
         Message::Alone,
         Message::Unbroken(STAMP),
+        Message::Identity([6; 8]),
     ]
 }
 

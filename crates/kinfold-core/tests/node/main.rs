@@ -25,6 +25,7 @@ mod edits;
 mod ending;
 mod forgetting;
 mod forwarding;
+mod foundings;
 mod health;
 mod history;
 mod holdups;

@@ -38,7 +38,7 @@ impl Net {
         let Some(source) = source else {
             if self.channels_of(id).next().is_some() {
                 let push = Push::new(journal, &mut env.rows, news)?;
-                self.push(env, id, &push);
+                self.push(env, journal, &push);
             }
             return Ok(Vec::new());
         };
@@ -91,16 +91,21 @@ impl Net {
     }
 
     /// Sends every peer this phone's own news, or has them compare if that is too large.
-    pub(super) fn push(&mut self, env: &Env, id: JournalId, push: &Push) {
-        let access_max = self.access_max(env, id);
+    pub(super) fn push(&mut self, env: &Env, journal: &Journal, push: &Push) {
+        let (id, access_max) = (journal.id, self.access_max(env, journal.id));
         push.overflows.then(|| self.put_first_mailbox_ahead(id));
         for link in self.links_of(id) {
-            let Some((channel, state)) = self.ends(id, link) else { continue };
+            let Some((channel, state)) = self.ends(id, link).filter(|(it, _)| !it.is_foreign())
+            else {
+                continue;
+            };
             let access = channel.reader.access.min(access_max);
             let is_open = !state.session.is_crowded() && channel.trouble != Some(Cause::Denied);
             if is_open && !push.bytes(access).is_empty() {
                 channel.has_pushed = true;
-                state.session.writer(id).extend_from_slice(push.bytes(access));
+                let out = state.session.writer(id);
+                journal.name_identity(out);
+                out.extend_from_slice(push.bytes(access));
                 state.session.await_confirmation(Awaits::Soon, env.now.monotonic_ms);
             }
             if access > Access::None && (push.overflows || !is_open) {

@@ -44,7 +44,9 @@ impl Net {
                 channel.ask_for_news();
             }
             channel.note_own(digest);
-            channel.due.take_if(|_| !follows);
+            if !follows || channel.is_foreign() {
+                channel.due = None;
+            }
             let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
             let is_new = matches!(channel.state, State::New);
             let goes_at_once = is_overdue && channel.is_mailbox();

@@ -26,6 +26,8 @@ pub(in crate::node) struct Channel {
     pub rests_until_ms: u64,
     /// What the peer last said that it holds.
     pub theirs: Option<Digest>,
+    /// The start of the identity that the peer has named.
+    pub identity: Option<Digest>,
     /// Why the last comparison ended short of level.
     pub trouble: Option<Cause>,
     /// The peer is a relay of a service, which cannot tell whether it has been down.
@@ -96,7 +98,7 @@ pub(in crate::node) enum LastAnswer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::node) enum Fitness {
     Fit,
-    /// It has had no room, forged a run, or needs another version of the protocol.
+    /// It has had no room, forged a run, holds another identity, or needs another version of the protocol.
     Unfit,
     /// It has said in this wake that it lacks room on its disk, and not under a limit.
     DiskFull,
@@ -246,6 +248,7 @@ impl Channel {
             due: None,
             rests_until_ms: 0,
             theirs: None,
+            identity: None,
             trouble: None,
             is_service: false,
             denied_chain: 0,
@@ -324,6 +327,11 @@ impl Channel {
 
     pub fn is_outdated(&self) -> bool {
         self.answer == LastAnswer::Outdated
+    }
+
+    /// Whether the peer has been found to hold another identity. It is then asked and given nothing.
+    pub fn is_foreign(&self) -> bool {
+        self.trouble == Some(Cause::AnotherIdentity)
     }
 
     pub fn is_unfit(&self) -> bool {

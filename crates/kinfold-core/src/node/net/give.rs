@@ -39,7 +39,9 @@ impl Net {
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
             && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {
-            pending.write_page(journal, &mut env.rows, state.session.writer(journal.id))?;
+            let out = state.session.writer(journal.id);
+            journal.name_identity(out);
+            pending.write_page(journal, &mut env.rows, out)?;
         }
         Ok(())
     }
@@ -76,7 +78,9 @@ impl Net {
             && reader.access == Access::Full
             && let Some(word) = env.parting_word(journal)?
         {
-            state.session.send(journal.id, &Message::Statement(word));
+            let out = state.session.writer(journal.id);
+            journal.name_identity(out);
+            Message::Statement(word).write(out);
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ pub(super) mod evidence;
 mod give;
 mod had;
 mod homes;
+mod identities;
 mod lacked;
 pub(super) mod link;
 mod outcome;

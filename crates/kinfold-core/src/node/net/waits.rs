@@ -148,7 +148,7 @@ impl Net {
                 Want::FetchClosed => self.fetch_closed(env, journal)?,
                 Want::Compare => {
                     evidence.parted = None;
-                    self.push(env, id, &Push::too_large());
+                    self.push(env, journal, &Push::too_large());
                 }
                 Want::ReviewAccess => self.review_access(env, journal)?,
                 Want::CloseLinks => self.close_links_of(env, id),

@@ -153,8 +153,8 @@ impl Visit {
 
 /// Whether its handling decides anything from what the mailbox holds. A genesis does: whether the journal is new here.
 fn needs_round(message: &Message) -> bool {
-    use Message::{Disown, Full, NeedsUpgrade, Pass};
+    use Message::{Disown, Full, Identity, NeedsUpgrade, Pass};
     is_genesis(message)
         || !(message.is_goods()
-            || matches!(message, Disown(_) | Pass(_) | Full { .. } | NeedsUpgrade(_)))
+            || matches!(message, Disown(_) | Identity(_) | Pass(_) | Full { .. } | NeedsUpgrade(_)))
 }

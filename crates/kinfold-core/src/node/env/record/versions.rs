@@ -14,6 +14,11 @@ impl Record {
         self.seats.contains(&statement.author) && !self.has_used(statement.version)
     }
 
+    /// Whether its device has not moved on from `log`, so that it must hold all that it has saved there (R15).
+    pub fn must_hold_all_of(&self, log: crate::LogId) -> bool {
+        log.device_stream() >= self.device.stream
+    }
+
     /// Whether `statement` is a vote or closing of this phone's, in an epoch that it has not closed, and says more
     /// than this vault knows of. A snapshot that has signed other things since has used its version again (R15).
     pub fn forgot_step(&self, statement: &Statement) -> bool {

@@ -38,7 +38,12 @@ impl Net {
             }
             return Ok(notices);
         }
-        let mut messages = messages.into_iter().peekable();
+        if self.holds_another_identity(env, journal, link, &messages) {
+            self.stirred.insert(id);
+            return self.on_another_identity(env, journal, link, &messages).map(|()| notices);
+        }
+        let mut messages =
+            messages.into_iter().filter(|it| !matches!(it, Message::Identity(_))).peekable();
         while let Some(message) = messages.next() {
             self.dispatch(env, journal, link, message, &mut messages, &mut notices)?;
         }
