@@ -1,7 +1,8 @@
 //! The open load. A save brings 6 rounds and 2.4 receipts, as with the real phones of 0.10.0's first cells.
 //!
 //! Devices go through the bands in order. Guardians come to bands in which no device is at work, since a puppet
-//! checks what it fetches against all that was uploaded.
+//! checks what it fetches against all that was uploaded. Beyond the ceiling, guardians wait in all of those. So a
+//! device that finds none free goes to a spare band, to which no guardian comes.
 
 use std::io;
 use std::ops::Range;
@@ -38,6 +39,8 @@ const TOGETHER: usize = 3;
 const TOGETHER_MS: u64 = 250;
 /// Devices wake in so many bands by turns.
 const BANDS_AT_ONCE: usize = 20;
+/// Enough for a device on each of 20,000 links.
+const SPARE_BANDS: usize = size(700, 1);
 /// How finely a share is drawn.
 const SHARES: u64 = 1 << 30;
 /// The open files that are not for links.
@@ -49,6 +52,7 @@ pub struct Phones {
     contacts: [Contact; SITES],
     /// The site that was lost so long ago that phones no longer dial it.
     shunned: Mutex<Option<usize>>,
+    /// The spare ones are last.
     bands: Vec<Kept>,
     devices_come: AtomicUsize,
     /// Decides who comes when.
@@ -106,7 +110,8 @@ impl Phones {
             let at_work = AtWork { visits: *number, ..AtWork::default() };
             (Kept { band: band.into(), at_work: at_work.into(), credentials }, made)
         };
-        let bands = in_parallel(&mut Vec::from_iter(0..count as u64), found).into_iter();
+        let mut numbers = Vec::from_iter(0..(count + SPARE_BANDS) as u64);
+        let bands = in_parallel(&mut numbers, found).into_iter();
         let bands = bands.map(|(kept, made)| load.runtime.block_on(made).map(|()| kept).unwrap());
         let files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
         Arc::new(Self {
@@ -166,8 +171,13 @@ impl Phones {
         self.rng.lock().below(end)
     }
 
+    /// How many bands have both devices and guardians.
+    fn shared_bands(&self) -> usize {
+        self.bands.len() - SPARE_BANDS
+    }
+
     fn send_device(self: &Arc<Self>, due: Instant, end: Instant) {
-        let (device, count) = (self.devices_come.fetch_add(1, Relaxed), self.bands.len());
+        let (device, count) = (self.devices_come.fetch_add(1, Relaxed), self.shared_bands());
         let first = device / JOURNALS / BANDS_AT_ONCE * BANDS_AT_ONCE + device % BANDS_AT_ONCE;
         let journal = device / BANDS_AT_ONCE % JOURNALS;
         let saves = WAKE_SAVES[self.below(WAKE_SAVES.len() as u64) as usize];
@@ -175,14 +185,15 @@ impl Phones {
             let mut at_work = self.bands[*band].at_work.lock();
             at_work.guardians == 0 && !std::mem::replace(&mut at_work.devices[journal], true)
         };
-        match (first..first + count / 6).map(|it| it % count).find(claim) {
+        let spares = (first..first + SPARE_BANDS).map(|it| count + it % SPARE_BANDS);
+        match (first..first + count / 6).map(|it| it % count).chain(spares).find(claim) {
             Some(band) => self.send(Wake { band, who: Who::Device { journal, saves }, due, end }),
             None => self.tally.note_unsent(due, saves),
         }
     }
 
     fn send_guardians(self: &Arc<Self>, due: Instant, end: Instant) {
-        let count = self.bands.len();
+        let count = self.shared_bands();
         let first = self.devices_come.load(Relaxed) / JOURNALS + count / 6;
         let claim = |_| {
             let band = (first + self.below(count as u64 / 2) as usize) % count;
