@@ -129,7 +129,7 @@ impl Line {
         u64::from(rank.0) + ahead_us * 256 / AHEAD_US_MAX < 256
     }
 
-    /// Counts a phone that has dialled this relay, and that another has sent off with its crowd.
+    /// Counts a phone that was sent off with a crowd, though not by this line.
     pub fn note_sent_off(&self, now_ms: u64) {
         self.count_sent_off(&mut lock(&self.state), now_ms);
     }
@@ -270,6 +270,11 @@ impl Ticket {
     pub fn may(&self, need: Need) -> bool {
         self.admitted >= Some(need.min(Need::Load))
             && (need != Need::Send || self.line.gate.has_room())
+    }
+
+    /// Whether its rank is that of a phone which waits for a save or an operation of its own.
+    pub fn is_of_waiting_phone(&self) -> bool {
+        self.rank < DialRank::OVERDUE
     }
 
     /// When it has waited long enough.

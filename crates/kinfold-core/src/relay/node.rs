@@ -175,7 +175,12 @@ impl RelayNode {
 
     /// Takes a link, once its peer has proved `peer`.
     pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
-        let dialler = Dialler { peer, rank: DialRank(0), old_key: self.old_key };
+        self.link_up_with(DialRank(0), link, peer);
+    }
+
+    /// The same for a phone that has dialled with this `rank`.
+    pub(super) fn link_up_with(&mut self, rank: DialRank, link: LinkId, peer: PeerKey) {
+        let dialler = Dialler { peer, rank, old_key: self.old_key };
         match &mut self.exchange {
             Some(exchange) => exchange.link_up(link, dialler, self.now),
             None => self.begin_visit(link, dialler),

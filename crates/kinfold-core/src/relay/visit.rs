@@ -19,7 +19,7 @@ use super::push::Presence;
 use super::stake::Tick;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
 use crate::shed::Shed;
-use crate::sync::{BEAT_MS, BUSY_MS, Batch, Session};
+use crate::sync::{BEAT_MS, BUSY_MS, Batch, CROWD_MS, Session};
 use crate::wire::Message;
 use crate::{Counters, DialRank, JournalId, Lane, PeerKey, Result, Time};
 
@@ -266,8 +266,8 @@ impl Visit {
             || (self.relay.is_leaving() && !self.may_take_again())
             || self.is_shed(now);
         if (is_evicted || goes_elsewhere) && !self.is_over {
-            let busy = Message::Busy { retry_ms: BUSY_MS };
-            self.turn_away(if goes_elsewhere { Message::Elsewhere } else { busy });
+            let word = if goes_elsewhere { Message::Elsewhere } else { self.evict(now_ms) };
+            self.turn_away(word);
         }
         if self.is_over && self.session.has_unsent() {
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
@@ -374,6 +374,16 @@ impl Visit {
         let stall_ms = self.session.stall_ms(false)?;
         let redialled_ms = self.inbox.redialled_ms().filter(|it| self.session.heard_ms <= *it);
         Some(redialled_ms.map_or(stall_ms, |it| stall_ms.min(it + REDIALLED_STALL_MS)))
+    }
+
+    /// Its last word when there is no room to keep it. A guardian that was refused leaves with the crowd. It would
+    /// otherwise forget how often that was, dial again within a second, and push out the next one.
+    fn evict(&self, now_ms: u64) -> Message {
+        if self.held.refused_count() == 0 || self.has_saved || self.ticket.is_of_waiting_phone() {
+            return Message::Busy { retry_ms: BUSY_MS };
+        }
+        self.relay.line.note_sent_off(now_ms);
+        Message::Busy { retry_ms: CROWD_MS }
     }
 
     fn turn_away(&mut self, word: Message) {

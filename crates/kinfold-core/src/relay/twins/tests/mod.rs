@@ -294,10 +294,14 @@ impl Trio {
     }
 
     fn dial(&mut self, site: Site, key: PeerKey) -> Phone {
+        self.dial_with(crate::DialRank(0), site, key)
+    }
+
+    fn dial_with(&mut self, rank: crate::DialRank, site: Site, key: PeerKey) -> Phone {
         let (limits, link) = (Limits::phone(), LinkId(self.phones.len() as u64));
         let session = Session::new(key, &Arc::new(Gate::new(&limits)), &limits, self.now_ms);
         self.phones.push(Line { site, session, heard: Vec::new(), is_closed: false });
-        self.relay(site).link_up(link, key);
+        self.relay(site).link_up_with(rank, link, key);
         Phone(self.phones.len() - 1)
     }
 

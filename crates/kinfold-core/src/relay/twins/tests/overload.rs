@@ -1,8 +1,9 @@
 //! More questions than rounds can end in time.
 
 use super::*;
+use crate::DialRank;
 use crate::limits::DOOR_QUESTIONS_IDLE;
-use crate::sync::BUSY_MS;
+use crate::sync::{BUSY_MS, CROWD_MS};
 
 const QUARTER: usize = DOOR_QUESTIONS_IDLE / 4;
 const WARDS: usize = 32;
@@ -23,6 +24,32 @@ impl Trio {
             let id = JournalId(crate::Hash::of("ward", &(phone.0, ward)).0);
             self.say(phone, id, [question()]);
         }
+    }
+
+    /// Fills half of A's door. Then so many more guardians come with `rank` that its budget cannot keep all who are
+    /// refused. Returns the wait that each of the others was given as its link ended.
+    fn waits_of_the_evicted(&mut self, rank: DialRank) -> Vec<u32> {
+        [B, C].into_iter().for_each(|twin| self.stall(twin, A));
+        self.crowd(2 * QUARTER);
+        self.run(MOMENT_MS);
+        let budget = self.relay(A).mailboxes().budget.clone();
+        budget.shrink_to(4 * budget.bytes());
+        let mut guardian = |number: usize| {
+            let phone = self.dial_with(rank, A, PeerKey(crate::Hash::of("refused", &number).0));
+            self.ask_about_wards(phone);
+            self.run(0);
+            phone
+        };
+        let phones = Vec::from_iter((0..400).map(&mut guardian));
+        self.run(1);
+        let ended = phones.iter().map(|it| &self.phones[it.0]).filter(|it| it.is_closed);
+        let wait = |line: &Line| match line.heard.last() {
+            Some(Message::Busy { retry_ms }) => *retry_ms,
+            other => panic!("{other:?}"),
+        };
+        let waits = Vec::from_iter(ended.map(wait));
+        assert!((1..phones.len()).contains(&waits.len()), "{} have ended", waits.len());
+        waits
     }
 
     /// How many of its questions were refused at the door.
@@ -55,6 +82,25 @@ fn a_crowd_is_refused_before_any_round_while_saves_and_a_devices_question_go_on(
     trio.run(MOMENT_MS);
     assert!(trio.is_confirmed(saver) && trio.is_answered(asker));
     assert!(crowd.iter().all(|it| trio.is_confirmed(*it) == (trio.refusals(*it) == 0)));
+}
+
+#[test]
+fn refused_guardians_for_whom_there_is_no_room_stay_away_with_the_crowd() {
+    let mut trio = Trio::new();
+    let waits = trio.waits_of_the_evicted(DialRank::new(false, 0));
+    assert!(waits.iter().all(|it| *it == CROWD_MS), "they come straight back: {waits:?}");
+    let (now, relay) = (trio.now(), trio.relay(A).mailboxes());
+    let takes = [true, false].map(|waits| relay.takes_dial(DialRank::new(waits, u8::MAX), now));
+    assert_eq!(takes, [true, false]);
+}
+
+#[test]
+fn a_phone_that_waits_for_its_save_is_not_sent_off_with_them() {
+    let mut trio = Trio::new();
+    let waits = trio.waits_of_the_evicted(DialRank::new(true, u8::MAX));
+    assert!(waits.iter().all(|it| *it == BUSY_MS), "{waits:?}");
+    let now = trio.now();
+    assert!(trio.relay(A).mailboxes().takes_dial(DialRank::new(false, u8::MAX), now));
 }
 
 #[test]
