@@ -67,3 +67,4 @@ From syncs of 1 s on two or three disks, wakes of 10 s still fail. Other runs wi
 
 - A busy journal's wake needs two rounds of up to three syncs each: one for the question, and one for what others have saved meanwhile. An answer from the mailbox as it was at the first would spare the second, but a mailbox keeps no older state.
 - In the first seconds no slow round has ended, so a phone is refused after 2 s, and may be shed to a twin that has yet to notice. A relay could wait on while its own sync is long and both twins say that they are late.
+  That was tried, by counting such a sync as a round. The expected failure then passed, but only because its relays have no trunks. With trunks and syncs of 2.5 s, the phone heard `Elsewhere` and got no answer, with the change as without it. So it was dropped. A cure must first keep a relay from shedding to a twin whose own sync has just become long.

@@ -32,7 +32,7 @@ The later fixes, with `benches/disk_use/run PROGRAM --cells 1` and `relay -- cei
 | Back in time after a burst, s | 5, 4, 5 | 8, 6, 5 |
 
 They cost the main job about 4%, which was not traced. **At ten times its ceiling, a cell did 29 to 57% of that in five of six runs, on both commits.** The target is 80%, and [earlier runs](../ceiling-of-a-cell.md) had met it.
-The one good run was offered 60,000 saves a second, and the others over 70,000.
+The one good run was offered 60,000 saves a second, and the others over 70,000. [The benchmark was at fault](../ten-times-the-ceiling.md): it sent no more than that.
 
 ## Availability and room
 

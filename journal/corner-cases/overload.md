@@ -21,6 +21,8 @@ A link that has been refused for 30 s may go ahead of other guardians, one in 16
 
 In a service a first refusal is for 1 to 2 s, since a phone needs only one relay. The second try goes ahead of other guardians, as does a wake whose mailboxes have been read.
 
+A link that is evicted for want of room while it is refused also leaves for 30 to 90 s, unless its phone has brought a save or waits for one.
+
 ## The door
 
 A question that follows an upload is refused only once the door is full. The door is judged once for each frame, so that no phone gets half a wake.

@@ -40,7 +40,7 @@ const TOGETHER_MS: u64 = 250;
 /// Devices wake in so many bands by turns.
 const BANDS_AT_ONCE: usize = 20;
 /// Enough for a device on each of 20,000 links.
-const SPARE_BANDS: usize = size(700, 1);
+const SPARE_BANDS: usize = size(700, 2);
 /// How finely a share is drawn.
 const SHARES: u64 = 1 << 30;
 /// The open files that are not for links.

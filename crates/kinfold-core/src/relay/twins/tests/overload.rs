@@ -37,7 +37,7 @@ impl Trio {
         let mut guardian = |number: usize| {
             let phone = self.dial_with(rank, A, PeerKey(crate::Hash::of("refused", &number).0));
             self.ask_about_wards(phone);
-            self.run(0);
+            self.run(1);
             phone
         };
         let phones = Vec::from_iter((0..400).map(&mut guardian));
