@@ -1,23 +1,15 @@
 """A family whose owner's phone has a whole-disk snapshot from before she founded her identity."""
 
-from thin import sh  # isort: skip
-
-import atexit
-import os
-import subprocess
+from wholedisk import give_disk, put_back, take_snapshot  # isort: skip # noqa: F401 The cases take put_back from here.
 
 from cell import GUARDIANS
-from links import D, add_device, k, need, phones, wake
+from links import add_device, k, need, phones, wake
 
 
 def found_with_snapshot():
-    os.mkdir(f"{D}/disk")
-    atexit.register(subprocess.run, ["umount", "--lazy", "--quiet", f"{D}/disk"])
-    sh(
-        f"cd {D} && truncate -s 64m image && mkfs.ext4 -q image && mount -o loop image disk && mkdir disk/ann && ln -s disk/ann ann"
-    )
+    give_disk("ann")
     phones("ann", "tablet", *GUARDIANS), k("ann", "create")
-    sh(f"cd {D} && umount disk && cp image snapshot && mount -o loop image disk")
+    take_snapshot()
     invitation = k("ann", "invite", "guardian")["invitation"]
     for guardian in GUARDIANS:
         k("ann", "admit", k(guardian, "accept", invitation)["acceptance"])
@@ -25,7 +17,3 @@ def found_with_snapshot():
     for _ in range(4):
         wake("ann", *GUARDIANS, "tablet")
     need(wake("ann", "tablet") == [0, 0], "the devices sync")
-
-
-def put_back():
-    sh(f"cd {D} && umount disk && mount -o loop snapshot disk")

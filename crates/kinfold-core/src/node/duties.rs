@@ -351,6 +351,12 @@ impl Env {
         Ok(statement)
     }
 
+    /// The vault is stale, and there is one for all journals (R15). Whatever shows that must take one
+    /// of its own keys to make, or a ward could cost this phone its seats for others.
+    pub(super) fn lose_all_seats(&mut self) -> Result<()> {
+        self.journals().into_iter().try_for_each(|id| self.lose_seats(id))
+    }
+
     pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {
         let record = self.vault.record_mut(id)?;
         let had_seats = !record.seats.is_empty();

@@ -33,7 +33,11 @@ impl Env {
             News::Statement(statement) => {
                 // A statement of its own that a phone does not remember proves that its vault is stale.
                 if self.vault.records().get(&id).is_some_and(|record| record.forgot(statement)) {
-                    self.lose_seats(id)?;
+                    // Some kinds are signed by whichever phone a roster or proposal names for the seat.
+                    match foreign && statement.is_by_seat(id) {
+                        true => self.lose_all_seats()?,
+                        false => self.lose_seats(id)?,
+                    }
                 }
                 // The time of a fetch says nothing of when the device last worked.
                 if let Body::Challenge { nonce, .. } = &statement.body {
@@ -65,7 +69,7 @@ impl Env {
                 let own =
                     devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
                 if foreign && own && record.must_hold_all_of(run.log) {
-                    self.lose_seats(id)?;
+                    self.lose_all_seats()?;
                 } else if self.config.report_held && record.role != Role::Device {
                     self.held.push(Event::Held(id, ids.clone()));
                 } else if foreign && self.own_journal() == Some(id) {
@@ -107,5 +111,43 @@ impl Env {
             self.want(journal.id, Want::Compare);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::{Rng, SigningSecret};
+    use crate::memory::MemoryDisk;
+    use crate::node::env::record::Record;
+    use crate::{Config, JournalId, Node, SeatKey, Time};
+
+    #[test]
+    fn only_what_a_peer_brings_under_the_seats_own_key_costs_another_journals_seat() {
+        let ward = SigningSecret::generate(&mut Rng::new([2; 32]));
+        let seat = SigningSecret::generate(&mut Rng::new([3; 32]));
+        for (signer, foreign, spreads) in
+            [(&ward, true, false), (&seat, false, false), (&seat, true, true)]
+        {
+            let (disk, now) = (MemoryDisk::default(), Time::at(1_800_000_000));
+            let node = Node::open_phone(
+                disk.store(),
+                disk.vault(),
+                Config::default(),
+                [1; 32],
+                now,
+                false,
+            );
+            let (mut node, author) = (node.unwrap(), SeatKey(seat.public()));
+            let (own, held) = (node.create_identity().unwrap(), JournalId::of(author));
+            let mut record = Record::new(Role::Guardian);
+            record.add_seat(author);
+            node.add_record(held, record).unwrap();
+            let news =
+                News::Statement(Statement::new(author, 0, 9, Body::SeatLost).sign(held, signer));
+            node.with(held, |node, journal| node.env.report(journal, &news, foreign)).unwrap();
+            let is_lost = |id| node.env.vault.record(id).unwrap().seats.is_empty();
+            assert_eq!([held, own].map(is_lost), [true, spreads]);
+        }
     }
 }

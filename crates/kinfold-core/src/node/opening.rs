@@ -9,7 +9,7 @@ use crate::node::env::timers::Timers;
 use crate::node::{Node, Totals, net};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Statement};
-use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
+use crate::{Config, Counters, Error, Result, Store, Time, Vault};
 
 impl Node {
     /// Opens a phone, offline. An empty vault makes a new one. `seed` is fresh entropy.
@@ -28,7 +28,7 @@ impl Node {
         node.env.vault.redo(&mut node.env.rows)?;
         if copied {
             // First, so that no later write can make a copied vault look current.
-            node.lose_all_seats()?;
+            node.env.lose_all_seats()?;
             node.env.vault.store_now(&mut node.env.rows, &mut node.env.rng)?;
         }
         if node.env.vault.moving().is_frozen() {
@@ -39,7 +39,7 @@ impl Node {
         let alignment = node.realign_old_store(alignment, is_migrated)?;
         if alignment == Alignment::VaultStale {
             node.env.vault.begin_search();
-            node.lose_all_seats()?;
+            node.env.lose_all_seats()?;
             node.env.vault.store_now(&mut node.env.rows, &mut node.env.rng)?;
         }
         if alignment == Alignment::StoreBehind {
@@ -124,11 +124,6 @@ impl Node {
             self.repairer().park_old_repairs()?;
         }
         Ok(is_old)
-    }
-
-    fn lose_all_seats(&mut self) -> Result<()> {
-        let ids: Vec<JournalId> = self.env.journals();
-        ids.into_iter().try_for_each(|id| self.env.lose_seats(id))
     }
 
     /// Whether the store has a statement that this vault has forgotten, or a report that one of its

@@ -40,7 +40,7 @@ pub(crate) struct PhoneTerms<'a> {
     pub takes_lane: [bool; 2],
     /// Whether a statement is one of its own that it has forgotten. That must be checked even with
     /// no room for it, since it proves a stale vault (R15).
-    pub forgot: &'a dyn Fn(&Statement) -> bool,
+    pub forgot: &'a dyn Fn(&Journal, &Statement) -> bool,
 }
 
 /// What came of it.
@@ -60,7 +60,7 @@ pub(crate) struct Taken {
     pub is_full: bool,
     /// A run was forged.
     pub is_forged: bool,
-    /// A forgotten statement of the phone's own was genuine, but could not be stored.
+    /// A forgotten statement of the phone's own was genuine, whether or not it was stored.
     pub proves_stale: bool,
     pub refused: u64,
     /// The slot and version of each genuine receipt that came before its facts.
@@ -174,7 +174,7 @@ impl Intake<'_> {
     }
 
     fn take_statement(&mut self, statement: Statement, taken: &mut Taken) -> Result<Verdict> {
-        let forgot = self.phone.is_some_and(|phone| (phone.forgot)(&statement));
+        let forgot = self.phone.is_some_and(|phone| (phone.forgot)(self.journal, &statement));
         let (journal, rows) = (&mut *self.journal, &mut *self.rows);
         if !forgot && !self.quota.has_room_for_statement(journal, rows, &statement)? {
             return Ok(Verdict::Full);

@@ -2,7 +2,7 @@
 
 mod bases;
 mod changes;
-mod closings;
+pub mod closings;
 mod crowds;
 mod deals;
 mod leavers;

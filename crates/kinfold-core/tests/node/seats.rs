@@ -2,6 +2,7 @@
 
 mod copies;
 mod roles;
+mod snapshots;
 
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;

@@ -103,7 +103,11 @@ impl Net {
                 is_from_relay,
                 takes_lane: floors.map(|floor| floor.is_none()),
                 is_behind: record.is_behind(),
-                forgot: &|said: &Statement| record.forgot(said) || record.forgot_step(said),
+                forgot: &|journal: &Journal, said: &Statement| {
+                    record.forgot(said)
+                        || record.forgot_step(said)
+                        || record.forgot_receipt(journal, said)
+                },
             }),
         };
         let mut has_chunks = false;
@@ -163,7 +167,7 @@ impl Net {
             }
         }
         if taken.proves_stale {
-            env.lose_seats(id)?;
+            env.lose_all_seats()?;
         }
         if taken.has_stored_facts {
             self.drop_held_lacking(env, journal)?;

@@ -320,7 +320,7 @@ fn take(Replica { journal, rows, .. }: &mut Replica, goods: Vec<Message>) {
         is_from_relay: true,
         is_behind: true,
         takes_lane: [true; 2],
-        forgot: &|_| false,
+        forgot: &|_, _| false,
     };
     let intake = Intake {
         journal,

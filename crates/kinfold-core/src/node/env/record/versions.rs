@@ -1,6 +1,7 @@
 //! What a record knows of the statements that its phone has signed, and of the views that it has shown.
 
 use super::Record;
+use crate::journal::Journal;
 use crate::limits::VERSION_SKIPS_MAX;
 use crate::statement::{Body, Kind, Statement};
 use crate::{Head, Role};
@@ -32,6 +33,29 @@ impl Record {
             _ => matches!(statement.kind(), Kind::Vote | Kind::Closing),
         };
         is_open && self.seats.contains(author) && goes_beyond()
+    }
+
+    /// Whether `statement` is a receipt of this phone's, in the present epoch, for a position that neither this
+    /// vault nor `journal` knows it to have vouched for (R15). The vault's heads alone would not do, since a late
+    /// closing replaces them. Nor would the journal for a receipt from before its data folder was last distrusted.
+    pub fn forgot_receipt(&self, journal: &Journal, statement: &Statement) -> bool {
+        let (Statement { author, epoch, version, body, .. }, present) = (statement, &journal.epoch);
+        let Body::Receipt { heads, .. } = body else { return false };
+        let is_beyond = |guardian: usize, head: &Head| {
+            let (cover, held) = (&journal.root.covers[guardian], &self.guardian.held);
+            let mut branches = journal.branches().filter(|(_, it)| it.tip.log == head.log);
+            // One that was given before its epoch began may name a device that the epoch lacks.
+            present.has_device(head.log.seat)
+                && branches.all(|(tip, _)| cover.get(tip.branch) < head.seq)
+                && held.iter().all(|it| it.log != head.log || it.seq < head.seq)
+        };
+        self.seats.contains(author)
+            && *epoch == present.number
+            && self.skips.last() < Some(version)
+            && present
+                .circle
+                .guardian(*author)
+                .is_some_and(|me| heads.iter().any(|it| is_beyond(me, it)))
     }
 
     /// Whether `statement` may be one that a crash kept from this vault. A guardian's would still
