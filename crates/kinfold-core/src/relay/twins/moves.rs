@@ -26,7 +26,7 @@ const RETRY_MS: u64 = 100;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Arrival {
-    /// It has no link to the former relays that it needs.
+    /// It has no link to the former relays that it needs. It makes none to those of an earlier revision.
     Unlinked,
     /// It is catching up with them.
     Copying {
@@ -81,7 +81,10 @@ impl fmt::Display for Arrival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unlinked => {
-                write!(f, "does not reach the former cell, in its own site and another")
+                write!(
+                    f,
+                    "needs two former relays that it reaches and that run its release, one of them in its own site"
+                )
             }
             Self::Copying { partitions_left, mailboxes_pulled } => {
                 write!(

@@ -38,6 +38,16 @@ fn a_new_relay_whose_disk_has_been_freed_goes_on_with_the_copy() {
 }
 
 #[test]
+fn a_new_relay_names_the_release_if_the_former_ones_are_not_upgraded() {
+    let (new, now) = (relay_on(depot(), 1, A), Trio::new().now());
+    let links =
+        [A, B].map(|to| TwinLink::new(&new, (to, TwinLane::Move, Revision::FIRST), None, now));
+    assert!(links.iter().all(|it| it.end() == Some(TwinEnd::NeedsUpgrade)));
+    let arrival = new.cell_figures(now).unwrap().arrival.unwrap();
+    assert!(arrival.to_string().contains("run its release"), "{arrival}");
+}
+
+#[test]
 fn a_new_relay_is_unlinked_until_it_reaches_two_former_ones() {
     let (relay, now) = (|cell, site| relay_on(depot(), cell, site), Trio::new().now());
     let (new, mut links) = (relay(1, A), Vec::new());
