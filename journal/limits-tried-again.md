@@ -61,3 +61,14 @@ Its bytes are encrypted, and a deletion erases the guardians' shares. A service 
 | Relays and guardians with different fills block a recovery | Not tried here. It belongs to [the tails](tails.md). |
 
 Looking for the busy relay's mistake elsewhere found two more: it held revocations back, and could [block a recovery](bugs/busy-relay-blocks-a-recovery.md).
+
+## Keys and trust that are chosen
+
+These are no faults of the code, and each cure is a feature or a new format. None was built.
+
+| Limit | Why it stays |
+| --- | --- |
+| Every relay of a service has its key, and a phone has no second mailbox there. | A phone sees one relay, so that it needs no layout. A key for each site needs a new contact format. A bad relay can only delay or withhold, as a separate one can. |
+| Metrics have no password, PROXY headers are believed, and the fleet's machines trust each other. | Each is off unless the operator turns it on, for a port that the manual says to keep private. |
+| `replace-key` keeps the key with which a phone connects, and a move changes no key. | Rosters and mailboxes know a phone by that key, so a new one is a new phone. Removing the device and adding it afresh does just that. |
+| The names' key never changes. | Each replica indexes by names that are hashed with it. A new one means writing the whole journal again, which is what a successor does. |
