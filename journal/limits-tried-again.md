@@ -71,4 +71,4 @@ These are no faults of the code, and each cure is a feature or a new format. Non
 | Every relay of a service has its key, and a phone has no second mailbox there. | A phone sees one relay, so that it needs no layout. A key for each site needs a new contact format. A bad relay can only delay or withhold, as a separate one can. |
 | Metrics have no password, PROXY headers are believed, and the fleet's machines trust each other. | Each is off unless the operator turns it on, for a port that the manual says to keep private. |
 | `replace-key` keeps the key with which a phone connects, and a move changes no key. | Rosters and mailboxes know a phone by that key, so a new one is a new phone. Removing the device and adding it afresh does just that. |
-| The names' key never changes. | Each replica indexes by names that are hashed with it. A new one means writing the whole journal again, which is what a successor does. |
+| The key for display names never changes. | Every invitation and recovery link that is out carries it, and signed rosters keep their cards under it. A new one needs a key for each epoch in those tokens, and would hide only names that come later. |
