@@ -48,6 +48,12 @@ The one good run was offered 60,000 saves a second, and the others over 70,000. 
 | A stolen device attests no wait. | With no relay and one device out of reach, a recovery needs the second yes. |
 | [A slow cell](../a-slow-cell.md) keeps its phones waiting. | A stuck mailbox says `busy` after up to 10 s, where it took 2. A phone that reaches only a relay 1 s from its twins is not served. |
 | The second mailbox shows a question at once. | A question can come twice, and a thief with altered software can double the bounds on visible pushes. |
+| [One proof of a snapshot](known-snapshot-keeps-other-wards-seats.md) costs every seat. | That phone needs a new seat from each ward, and a recovery if it is its owner's only device. |
+| A take-over passes [16 tails](../tails.md#a-take-over-with-no-bypass) with no bypass. | A thief can leave 0.56 quotas more on each guardian. |
+| A phone is [not added again](sleeping-remover-starves-readded-tablet.md) while a device asks for its removal. | It waits until that device has woken, or is removed. |
+| A full relay keeps a damaged mailbox. | That mailbox answers `busy`, and frees no room, until the disk has 5 MiB. |
+| An overloaded relay [sends guardians off](../ten-times-the-ceiling.md). | Past about 4,700, they stay away for 30 to 90 s, even if the overload ends sooner. |
+| Replicas [name their genesis](../two-geneses.md). | 10 bytes in each answer or push that may bring facts |
 | A refused `put_many` saves nothing. | It reopens the phone, which ends its links and uploads. |
 
 ## Formats

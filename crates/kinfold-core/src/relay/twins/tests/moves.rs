@@ -4,7 +4,7 @@ use super::*;
 use crate::layout::{Move, Stage};
 use crate::relay::mailbox::Share;
 use crate::relay::twins::wire::Goods;
-use crate::{Arrival, Revision, TwinLink};
+use crate::{Arrival, Revision, TwinEnd, TwinLink};
 
 /// A relay amid the copy of a move from cell 0 to cell 1.
 fn relay_on(depot: StoreDepot, cell: crate::Cell, site: Site) -> Arc<Mailboxes> {
