@@ -17,3 +17,8 @@ It no longer catches three things.
 
 To mend it, lower the allowance after each step to what the relay still holds past 5/4, and keep it with a disk's snapshot. Count only a wiped, replaced or put-back disk of the same cell. Demand that what a twin's frame adds is no more than the weight of the goods in it that the relay lacked.
 The new unit test pins the sum, but neither the counting nor when it applies. A planted relay that takes from phones past its reserve, after two fillings and a wipe, would show both.
+
+**Mended.** After each step the allowance falls to what the relay still holds past 5/4 (`testing/cluster/excess.rs`, with a unit test). It counts only in a cell of which a disk was wiped, replaced or put back, and rot no longer opens it.
+It is not kept with a snapshot. A relay that starts gets back what its disk then holds past 5/4, up to the most that twins had ever brought it. That also covers a crash that undoes a compaction.
+
+**Still looser.** A duplicate or a leak during a twin's frame excuses itself, up to the cap. A relay that once had an excess can turn the 16 KiB of its last statement into allowance at each restart, up to that old excess. No planted bug shows either, and no test pins which cells count.

@@ -56,7 +56,7 @@ pub(super) fn strike(trial: &mut Trial<'_>) {
     };
     trial.record(kind, relay, format_args!("site {site}"));
     if matches!(state, SiteState::PutBack | SiteState::Empty) {
-        trial.put_back.extend(trial.world.relays_in(site));
+        trial.world.relays_in(site).into_iter().for_each(|relay| trial.note_lost_disk(relay));
     }
     trial.world.set_site(site, state);
 }
@@ -65,7 +65,6 @@ pub(super) fn strike(trial: &mut Trial<'_>) {
 pub(super) fn strike_disk(trial: &mut Trial<'_>) {
     let relays = Vec::from_iter(trial.plan.relay_hosts());
     let relay = trial.dice.pick(&relays);
-    let cell_of = |trial: &Trial, id: HostId| Some(trial.world.peers[id].membership.as_ref()?.cell);
     match trial.dice.within(0..=7) {
         0 | 1 => {
             trial.record("twin_fills", relay, format_args!(""));
@@ -78,9 +77,9 @@ pub(super) fn strike_disk(trial: &mut Trial<'_>) {
         }
         4 => {
             trial.record("cell_emptied", relay, format_args!(""));
-            let is_twin = |id: &HostId| cell_of(trial, *id) == cell_of(trial, relay);
+            let is_twin = |id: &HostId| trial.cell_of(*id) == trial.cell_of(relay);
             for twin in Vec::from_iter(relays.into_iter().filter(is_twin)) {
-                trial.put_back.insert(twin);
+                trial.note_lost_disk(twin);
                 trial.world.befall(twin, Fault::Wipe);
             }
         }

@@ -141,8 +141,7 @@ fn unfinished_staffing(trial: &Trial<'_>) -> Option<Goal> {
 }
 
 fn replacing(trial: &mut Trial<'_>, relays: &[HostId], lost: BTreeSet<Cell>) -> Option<Goal> {
-    trial.put_back.extend(relays);
-    let with_cell =
-        |id: &HostId| (*id, trial.world.peers[*id].membership.as_ref().map(|it| it.cell));
+    relays.iter().for_each(|relay| trial.note_lost_disk(*relay));
+    let with_cell = |id: &HostId| (*id, trial.cell_of(*id));
     trial.world.staffing(&Vec::from_iter(relays.iter().map(with_cell)), lost).map(Goal::Staff)
 }

@@ -491,7 +491,7 @@ pub(super) fn restore_blocks(trial: &mut Trial<'_>, device: HostId) {
 pub(super) fn befall(trial: &mut Trial<'_>, kind: &'static str, host: HostId, fault: Fault) {
     trial.record(kind, host, format_args!(""));
     if matches!(fault, Fault::Wipe | Fault::Restore { .. }) {
-        trial.put_back.insert(host);
+        trial.note_lost_disk(host);
         // It may have synced again since the fault was permitted.
         trial.world.weather.deeds.push((host, Deed::Harmed));
     }

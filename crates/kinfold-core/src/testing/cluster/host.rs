@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use super::{Arrival, MILLISECOND_US, SECOND_US, Tie};
+use super::{Arrival, Excess, MILLISECOND_US, SECOND_US, Tie};
 use crate::layout::{Kept, Layout, Post};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
@@ -27,8 +27,8 @@ pub struct Host {
     pub disk: MemoryDisk,
     /// Whether the disk of a relay of a cell has no more room than it takes to free some.
     pub is_nearly_full: Arc<AtomicBool>,
-    /// By how much its twins' frames have made a relay grow past its reserve, over all its disks.
-    pub twins_excess_bytes: u64,
+    /// What a relay still holds past its reserve, of all that its twins' frames have brought.
+    pub twins_excess: Excess,
     /// A phone's node, while it is open.
     pub node: Option<Box<Node>>,
     /// The same for a relay.
@@ -106,6 +106,11 @@ impl Host {
         self.open_end().map(Endpoint::counters)
     }
 
+    pub(super) fn bytes_past_reserve(&self) -> u64 {
+        let held_bytes = self.counters().map_or(0, |it| it.held_bytes);
+        held_bytes.saturating_sub(self.config.limits.reserved_bytes_max())
+    }
+
     pub(super) fn timer_ms(&self) -> Option<u64> {
         self.open_end()?.next_timer()
     }
@@ -146,6 +151,7 @@ impl Host {
                 relay.mailboxes().use_bucket(Arc::new(bucket.clone()), bucket.state().keep);
             }
             self.relay = Some(Box::new(relay));
+            self.twins_excess.restart(self.bytes_past_reserve());
         } else {
             self.disk.lose_unsynced();
             let vault = self.disk.vault();

@@ -7,6 +7,7 @@
 mod agenda;
 mod bucket;
 mod cells;
+mod excess;
 mod host;
 mod network;
 mod sites;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 pub use self::agenda::{Agenda, MILLISECOND_US, SECOND_US};
 pub use self::bucket::{BucketState, MemoryBucket};
 pub use self::cells::{Audited, Compared, Tie};
+pub use self::excess::Excess;
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
@@ -487,6 +489,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let (now, host) = (self.time(id), &mut self.peers[id]);
         host.end().into_iter().for_each(|end| end.set_time(now));
         let result = opened.and_then(|()| work(host, &mut self.apps));
+        if host.twins_excess.bytes() > 0 {
+            host.twins_excess.lower(host.bytes_past_reserve());
+        }
         self.weather.watch(id, &host.disk);
         if let Some(Err(why)) = self.audit.as_mut().map(|audit| audit.watch(id)) {
             self.apps.broke(id, &Error::Invalid(why));

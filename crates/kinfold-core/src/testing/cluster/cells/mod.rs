@@ -117,11 +117,11 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             self.drop_twin_link(id, tie);
         }
         let hand = |host: &mut Host, _: &mut A| {
+            let before = host.bytes_past_reserve();
             let Some(relay) = &mut host.relay else { return Ok(()) };
-            let before = relay.counters().held_bytes.max(host.config.limits.reserved_bytes_max());
             tie.hand(relay, frame.as_deref())?;
             if matches!(tie, Tie::Twin(..)) {
-                host.twins_excess_bytes += relay.counters().held_bytes.saturating_sub(before);
+                host.twins_excess.add(host.bytes_past_reserve().saturating_sub(before));
             }
             Ok(())
         };
