@@ -13,3 +13,7 @@ That a newcomer asks after its own old seat was decided before this seed, but on
 - This seed shows it: 6ebbfb12 passes the new story, though it has [the second cause](../bugs/replaced-value-is-never-dropped.md), which is a bug. That was fixed and has its own test, so the change was not made in place of a fix. The third cause is neither fixed nor in the manual, and the same yeses cover it.
 
 To mend it, let only guardians that were seated during a wait say yes, only to a release of that wait, and only if the others are no quorum. Name the old seat, and a change after the wait is over, in that row of `guarantees.md`.
+
+**Mended,** for both kinds of leaver. A guardian says yes only to a release that ends a wait from before its seat, and only if the sound guardians who have stayed since then are no quorum (`needed_newcomers`). The row of `guarantees.md` names the old seat, and a change after the wait.
+
+**Still looser.** Those yeses do not ask why the newcomer doubts, so beside a mute leaver they still cover a sound one that fails to clear the wait, and the third cause. A lost leaver counts even if it left before that wait. A story that has asked for its compaction still has everyone say yes.

@@ -8,7 +8,7 @@ mod words;
 
 pub use self::deals::{
     DealWord, Seating, deal_words, first_deal_since, has_reseated_amid_wait, seatings,
-    stayers_of_next_deal,
+    stayers_of_next_deal, stayers_since,
 };
 pub use self::words::{DailyWord, change_words, wanted_dates_s, words};
 use crate::agreement::{Ballot, Vote};

@@ -146,10 +146,18 @@ fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
 
 /// Each guardian says yes to the end of a wait, if it is asked. They never do so by themselves.
 pub(super) fn say_second_yeses(trial: &mut Trial<'_>) -> Result<()> {
+    say_second_yeses_if(trial, |_, _| true)
+}
+
+/// The same, for only those guardians and questions that `may` allows.
+pub(super) fn say_second_yeses_if(
+    trial: &mut Trial<'_>,
+    may: impl Fn(HostId, &Subject) -> bool,
+) -> Result<()> {
     for guardian in calm::guardians(trial) {
         let say_yes = |node: &mut Node| {
             let mut asked = node.questions()?;
-            asked.retain(|it| it.answer == Answer::Open);
+            asked.retain(|it| it.answer == Answer::Open && may(guardian, &it.subject));
             asked.retain(|it| matches!(it.subject, Subject::Release { .. } | Subject::End));
             asked.iter().try_for_each(|it| node.answer(it.journal, it.id, true))?;
             Ok(asked.len())

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use kinfold_core::{Error, FactId, Node, Operation, Role, SaveState, Scope, tap};
+use kinfold_core::{Error, FactId, Node, Operation, Role, SaveState, Scope, Subject, tap};
 
 use super::calm::{self, Calm};
 use super::check::CONTEXT;
-use super::consent::say_second_yeses;
+use super::consent::{say_second_yeses, say_second_yeses_if};
 use super::edits;
 use super::life::pass_days;
 use super::people::must;
@@ -63,6 +63,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     // A guardian's old seat is a mute leaver too.
     let is_held_up = must(trial, lead, Node::space)?.release_s.is_some()
         && (has_mute_leaver(trial) || must(trial, lead, tap::has_reseated_amid_wait)?);
+    let needed = if is_held_up { needed_newcomers(trial, lead)? } else { BTreeSet::new() };
     for serial in 0..2 {
         let value = vec![serial; 70_000];
         trial.world.call(lead, |node| node.put(&kinfold_core::Key::new(PHOTOS, "photo"), &value));
@@ -87,8 +88,13 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for device in &devices {
             trial.world.call(*device, Node::contexts);
         }
-        if asks || is_held_up {
+        if asks {
             say_second_yeses(trial)?;
+        } else if !needed.is_empty() {
+            say_second_yeses_if(trial, |guardian, subject| {
+                matches!(subject, Subject::Release { waits, .. }
+                    if waits.iter().any(|wait| needed.contains(&(guardian, *wait))))
+            })?;
         }
     }
     metered.into_iter().for_each(|phone| trial.world.set_metered(phone, false));
@@ -118,6 +124,20 @@ fn has_mute_leaver(trial: &mut Trial<'_>) -> bool {
         !last.guardians.contains(&name)
             && trial.durable.rosters().any(|it| it.guardians.contains(&name))
     })
+}
+
+/// Each guardian with each wait so far that began before its seat, if the sound ones who have stayed since are no quorum.
+fn needed_newcomers(trial: &mut Trial<'_>, lead: HostId) -> Result<BTreeSet<(HostId, u64)>> {
+    let (sound, mut needed) = (calm::sound_guardians(trial), BTreeSet::new());
+    for wait in 0..must(trial, lead, tap::seatings)?.len() as u64 {
+        let (stayers, quorum) = must(trial, lead, |node| tap::stayers_since(node, wait))?;
+        let has_stayed = |host: &HostId| stayers.contains(&trial.world.peers[*host].key);
+        if sound.iter().copied().filter(has_stayed).count() < quorum {
+            let newcomers = calm::guardians(trial).into_iter().filter(|it| !has_stayed(it));
+            needed.extend(newcomers.map(|it| (it, wait)));
+        }
+    }
+    Ok(needed)
 }
 
 /// How many of today's devices were there at the founding, or at the last guardian change or recovery.

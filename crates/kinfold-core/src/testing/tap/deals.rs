@@ -56,6 +56,14 @@ pub fn has_reseated_amid_wait(device: &mut Node) -> Result<bool> {
     Ok(has_reseated)
 }
 
+/// The phones of today's guardians that had the same seat in `epoch`, and today's quorum.
+pub fn stayers_since(device: &mut Node, epoch: u64) -> Result<(Vec<PeerKey>, usize)> {
+    let number = epoch + device.winners_since(epoch)?.len() as u64;
+    let (then, now) = (device.own_epoch(epoch)?.circle, device.own_epoch(number)?);
+    let stayers = now.circle.guardians.iter().filter(|it| then.guardian(it.key).is_some());
+    Ok((stayers.map(|it| it.phone()).collect(), now.quorum()))
+}
+
 /// The names of the guardians who stay, if the device's next operation is a deal.
 pub fn stayers_of_next_deal(device: &mut Node) -> Result<Vec<String>> {
     device.next_stayers()
