@@ -9,3 +9,7 @@
 The case is stricter about the seat, and looser in one thing: it no longer demands that the tablet can come back while the desktop sleeps. If the desktop is lost, it shows no way back at all.
 The manual of 6ebbfb12 refused only an addition that races a removal, and promised that a sync cures that. Today's has lost the known issue, and does not state the new refusal.
 To mend it, state the refusal and its cures in the manual, and add a run in which the desktop never wakes, is removed, and the tablet then gets its data.
+
+**Mended.** The case goes on to a second run, in which the desktop never wakes and is removed, and the tablet then gets its seat and its data. `guarantees.md` states the refusal and both cures.
+
+**Still looser.** Nothing demands that the tablet can come back while the desktop sleeps and keeps its seat. That is the fix's cost.
