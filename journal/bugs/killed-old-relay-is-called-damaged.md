@@ -18,10 +18,10 @@
 | A record is torn if the file ends within it | A log that has lost its confirmed end looks the same (`cut-log-comes-in-as-current`). So a relay that has stored nothing since its kill still needs `--refill`. |
 | Any later header in its midst will do | A record with a rotten header could hide between the two. With the zero, one in 256 of those still can. |
 
-A kill that tears a header, or two large writes at once, also still needs `--refill`.
+A kill that tears a header, or two large writes at once, also still needs `--refill`. Each has an expected failure.
 
 **Tests.** `a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on`, `a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is`, and the case of this name.
-That now tears a record in each run, with a limit on the file's size. Its first form, with five real kills, passed 8 of 8 runs.
+That now tears two records in each run, with a limit on the file's size. Its first form, with five real kills, passed 8 of 8 runs.
 
 **The same fault in an upgrade,** which the tester of the operator's tools (a model) found: such a relay put the journal out of date when it was upgraded in place. The same rule cures that.
 

@@ -7,3 +7,7 @@
 **Second reader** (a model): as strict about the import, and surer of its one torn record, but narrower. It no longer plays several kills in one log, or the hole that a real 0.9.0 leaves. The unit test makes its hole by hand, in a log that today's code wrote.
 A torn header, or two large writes at once, [still needs `--refill`](../bugs/killed-old-relay-is-called-damaged.md). The old case could meet those and the new one cannot. The manual of 6ebbfb12 had them under a known issue, whose row has gone.
 To mend it, tear two records in the case, and keep a row and an expected failure for the kills that are left.
+
+**Mended.** The case tears two records of one log, with a restart between them. A torn header and two large writes at once each have an expected failure, and share a row of the known issues.
+
+**Still narrower.** No case plays the hole that a real 0.9.0 leaves. The expected failures make their traces by hand too.

@@ -135,6 +135,27 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "it is called a loss"]
+    fn known_issue_a_header_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on() {
+        let (old, large) = Old::new();
+        old.change(|log| log.truncate(large.start + 45));
+        old.change(|log| log.push(0));
+        old.commit(3, 300);
+        assert!(!old.has_losses(), "it is called a loss");
+    }
+
+    #[test]
+    #[should_panic = "it is called a loss"]
+    fn known_issue_a_kill_amid_two_large_writes_is_no_loss_once_its_relay_has_gone_on() {
+        let (old, first) = Old::new();
+        old.commit(3, 60_000);
+        old.change(|log| log[first.start + 20_000..first.end].fill(0));
+        old.change(|log| log.push(0));
+        old.commit(4, 300);
+        assert!(!old.has_losses(), "it is called a loss");
+    }
+
+    #[test]
     fn a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is() {
         let spoilers = [
             (false, (|log, large| log[large].fill(0)) as fn(&mut [u8], std::ops::Range<usize>)),
