@@ -507,7 +507,11 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "pending-list-is-repeated": (
         "a_value_that_only_a_pending_write_has_replaced_never_comes_first",
-        Edit(LISTING, ".chain(firm)", ".chain(firm).chain(pending.clone())"),
+        Edit(
+            LISTING,
+            ".chain(firm)",
+            ".chain(firm).chain(held.iter().filter(|it| !is_safe(journal, log, it.place)))",
+        ),
     ),
     "compaction-forgets-riders": (
         "a_compaction_keeps_a_replaced_write_while_only_its_riders_end_another",
