@@ -16,4 +16,6 @@ To mend it, let only guardians that were seated during a wait say yes, only to a
 
 **Mended,** for both kinds of leaver. A guardian says yes only to a release that ends a wait from before its seat, and only if the sound guardians who have stayed since then are no quorum (`needed_newcomers`). The row of `guarantees.md` names the old seat, and a change after the wait.
 
+With this story, 7bd23392 passes that seed after three yeses. Today the seed draws another story, and none of the seeds 0 to 39 with cells has a mute leaver amid a wait.
+
 **Still looser.** Those yeses do not ask why the newcomer doubts, so beside a mute leaver they still cover a sound one that fails to clear the wait, and the third cause. A lost leaver counts even if it left before that wait. A story that has asked for its compaction still has everyone say yes.

@@ -21,4 +21,6 @@ The new unit test pins the sum, but neither the counting nor when it applies. A 
 **Mended.** After each step the allowance falls to what the relay still holds past 5/4 (`testing/cluster/excess.rs`, with a unit test). It counts only in a cell of which a disk was wiped, replaced or put back, and rot no longer opens it.
 It is not kept with a snapshot. A relay that starts gets back what its disk then holds past 5/4, up to the most that twins had ever brought it. That also covers a crash that undoes a compaction.
 
+With this check, 7bd23392 passes the seed that showed the need.
+
 **Still looser.** A duplicate or a leak during a twin's frame excuses itself, up to the cap. A relay that once had an excess can turn the 16 KiB of its last statement into allowance at each restart, up to that old excess. No planted bug shows either, and no test pins which cells count.
