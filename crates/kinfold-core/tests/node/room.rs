@@ -245,6 +245,37 @@ fn a_recovery_ends_though_a_needed_guardian_has_no_room_for_a_film() {
     assert!(world.acked(new, save) && world.settled(new, "film") == film);
 }
 
+/// It can store no vote, closing or proof, and so signs none (R13).
+#[test]
+fn a_recovery_waits_for_a_needed_guardian_that_can_write_nothing_and_ends_once_it_can() {
+    let is_done_after = |wakes: usize| {
+        let (mut world, new) = (World::new(1), SPARE[0]);
+        world.put(OWNER, "note", b"short");
+        world.run();
+        world.only(&[]);
+        let recovery = world.recover(new, &[2, 3, 4]);
+        world.wake(&SURVIVORS.repeat(wakes));
+        world.peers[2].disk.set_full(true);
+        world.peers[2].backs_off = true;
+        for _ in 0..5 {
+            world.restart(2);
+            world.wake(&SURVIVORS);
+        }
+        let is_done = world.done(new, recovery);
+        assert!(is_done || world.peers[2].failures.contains(&DiskError::Full), "{wakes}");
+
+        world.peers[2].disk.set_full(false);
+        world.restart(2);
+        world.wake(&SURVIVORS.repeat(5));
+        assert!(world.done(new, recovery), "{wakes}");
+        assert_eq!(world.settled(new, "note"), [b"short"]);
+        is_done
+    };
+    let outcomes = Vec::from_iter((0..6).map(is_done_after));
+    println!("{outcomes:?}");
+    assert!(!outcomes[0] && outcomes[5] && outcomes.is_sorted(), "{outcomes:?}");
+}
+
 #[test]
 fn health_is_unknown_after_a_recovery_until_a_needed_guardian_has_room() {
     let mut world = recover_past_a_film(100_000);
