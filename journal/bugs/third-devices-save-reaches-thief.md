@@ -10,7 +10,7 @@
 An echo names the epoch in which the new seat begins. It counts as the remover's word only in that seat, and only until the remover has woken there. Before that it just travels ahead of facts, as the letter does. This adds to R11.
 
 **Argument.** Whoever has heard of the removal now has a letter of its own that says so, and that outlasts the commit. That is the rule that `tests/agreement/leaving.rs` checks in every state, and it fails there without echoes.
-An echo only keeps facts back. It ends as the remover's letter would: with the remover's next wake, its removal, or a recovery. So a sleeper's echo does not outlast a cancel, and a false one counts only while some device has yet to wake in its seat.
+An echo only keeps facts back. It ends as the remover's letter would: with the remover's next wake, its removal, or a recovery. So a sleeper's echo does not outlast a cancel from the new seat (one from the old seat [was overlooked](stale-echo-revives-cancelled-removal.md)), and a false one counts only while some device has yet to wake in its seat.
 
 | Option, not taken | Why not |
 | --- | --- |

@@ -5,7 +5,7 @@
 //! devices and the guardians *echo* the removals of one that is getting a new key.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ use crate::{Hash, PeerKey, Result, Role};
 pub(crate) struct Dropping {
     /// Its device's open operations that drop a key.
     pub drops: Vec<KeyDrop>,
+    /// Rises when `drops` changes. The letter's version would not do: two removers would echo each other without end.
+    pub edition: u64,
     pub echoes: BTreeSet<Echo>,
 }
 
@@ -38,13 +40,15 @@ pub(crate) struct KeyDrop {
     pub since: u64,
 }
 
-/// Another device's removal. It counts while that device has yet to wake in its new seat.
+/// Another device's removal. It counts while that device has yet to wake in its new seat, unless a later edition of
+/// its letter is known.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Echo {
     by: PeerKey,
     of: PeerKey,
     /// The first epoch of that seat.
     joined: u64,
+    edition: u64,
 }
 
 /// The removals of other phones that a device has in its vault.
@@ -61,8 +65,8 @@ pub(crate) struct Removal {
     pub of: PeerKey,
     /// The proposal or letter that says so, unless that has gone with an earlier seat.
     pub said: Option<Item>,
-    /// The first epoch of the remover's new seat, if its letter has gone for that or is about to.
-    reseated: Option<u64>,
+    /// What repeats it, if the remover's letter has gone with its seat or is about to.
+    echo: Option<Echo>,
 }
 
 /// The removals that were last worked out, since each run that is passed on asks for them.
@@ -86,7 +90,7 @@ impl Journal {
                 && let Some(of) = proposal.removed_phone(&self.epoch)
                 && let Some(by) = self.epoch.device(said.author).map(|it| it.seat.phone())
             {
-                open.push(Removal { by, of, said: self.item(rows, said.slot())?, reseated: None });
+                open.push(Removal { by, of, said: self.item(rows, said.slot())?, echo: None });
             }
         }
         self.known_removals.0.replace(Some((self.grounds_of_removals(), open.clone())));
@@ -102,9 +106,10 @@ impl Journal {
     /// What the phone `own` has to echo.
     pub fn echoes_of(&self, rows: &mut Rows, own: PeerKey) -> Result<BTreeSet<Echo>> {
         let others = self.removals(rows)?.into_iter().filter(|it| ![it.of, own].contains(&it.by));
-        let echo = |Removal { by, of, reseated, .. }| Some(Echo { by, of, joined: reseated? });
         // The leaving device keeps nothing from itself.
-        Ok(others.filter(|it| it.of != own).filter_map(echo).take(ECHOES_MAX).collect())
+        let all = BTreeSet::from_iter(others.filter(|it| it.of != own).filter_map(|it| it.echo));
+        let latest = BTreeMap::from_iter(all.into_iter().map(|it| ((it.by, it.of, it.joined), it)));
+        Ok(latest.into_values().take(ECHOES_MAX).collect())
     }
 
     /// Whether this device's letter lacks a removal that it has queued or has to echo, or may go with its seat
@@ -170,13 +175,17 @@ impl Journal {
     pub(super) fn pass_on_dropping(&self, rows: &mut Rows, old: &Epoch) -> Result<()> {
         for before in old.devices.iter().filter(|it| !self.epoch.has_device(it.number)) {
             let said = self.statement(rows, Dropping::TOPIC.slot(before.seat.key, None))?;
-            let said = match said.and_then(|said| Dropping::read(&said, old)) {
+            let mut said = match said.and_then(|said| Dropping::read(&said, old)) {
                 Some(said) => said,
-                None => self.dropping_by(rows, before)?,
+                // Editions are compared only within one seat.
+                None => Dropping { edition: 0, ..self.dropping_by(rows, before)? },
             };
+            if said.drops.iter().all(|it| it.phone == before.seat.phone()) {
+                said.drops.clear();
+            }
             rows.delete(&self.inherited_key(before))?;
             if let Some(device) = self.epoch.device_on(before.seat.phone())
-                && (said.drops.iter().any(|it| it.phone != before.seat.phone()) || !said.echoes.is_empty())
+                && said != Dropping::default()
                 // A recovery ends all that the earlier seat had begun.
                 && self.epoch.generation == old.generation
             {
@@ -219,7 +228,8 @@ impl Journal {
         let mut open = Vec::new();
         for device in &self.epoch.devices {
             let said = self.item(rows, Dropping::TOPIC.slot(device.seat.key, None))?;
-            let (by, drops) = (device.seat.phone(), self.dropping_by(rows, device)?.drops);
+            let by = device.seat.phone();
+            let Dropping { drops, edition, .. } = self.dropping_by(rows, device)?;
             let wants_new_key = drops.iter().any(|it| it.phone == by && !it.removes);
             let drops = drops.into_iter().filter(|it| it.removes);
             let mut drops = Vec::from_iter(drops.take(OPERATIONS_MAX + DEVICES_MAX));
@@ -238,7 +248,10 @@ impl Journal {
                 Some(_) => (wants_new_key || self.has_proposed_new_key(rows, device)?)
                     .then_some(self.epoch.number + 1),
             };
-            open.extend(drops.iter().map(|it| Removal { by, of: it.phone, said, reseated }));
+            for of in drops.iter().map(|it| it.phone) {
+                let echo = reseated.map(|joined| Echo { by, of, joined, edition });
+                open.push(Removal { by, of, said, echo });
+            }
         }
         Ok(open)
     }
@@ -254,13 +267,15 @@ impl Journal {
         }
         for (seat, letter) in letters {
             let said = self.item(rows, Dropping::TOPIC.slot(seat, None))?;
-            for Echo { by, of, joined } in letter.echoes.into_iter().take(ECHOES_MAX) {
+            for echo in letter.echoes.into_iter().take(ECHOES_MAX) {
+                let Echo { by, of, joined, edition } = echo;
                 if let Some(remover) = self.epoch.device_on(by).filter(|it| it.joined == joined)
                     && self.has_yet_to_wake(rows, remover)?
+                    && edition >= self.dropping_by(rows, remover)?.edition
                 {
-                    open.push(Removal { by, of, said, reseated: Some(joined) });
+                    open.push(Removal { by, of, said, echo: Some(echo) });
                 } else if in_letters.iter().any(|it| (it.by, it.of) == (by, of)) {
-                    open.push(Removal { by, of, said, reseated: None });
+                    open.push(Removal { by, of, said, echo: None });
                 }
             }
         }

@@ -14,6 +14,7 @@ mod completeness;
 mod consents;
 mod deals;
 mod descent;
+mod echoes;
 mod ending;
 mod epochs;
 mod folders;

@@ -11,7 +11,7 @@ impl Guardian<'_> {
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         let own = PeerKey(self.env.vault.phone().public());
         let echoes = journal.echoes_of(&mut self.env.rows, own)?;
-        let open = Dropping { drops: Vec::new(), echoes };
+        let open = Dropping { echoes, ..Dropping::default() };
         if open != journal.letter(&mut self.env.rows, seat, None)?.unwrap_or_default() {
             self.env.say(journal, seat, 0, open.body())?;
         }

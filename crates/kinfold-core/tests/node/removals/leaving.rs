@@ -545,6 +545,42 @@ fn an_echo_ends_when_the_remover_cancels_though_the_third_device_sleeps() {
     assert!(has_read(&mut world, b"new"));
 }
 
+/// The owner's new key is out. One guardian echoes her removal and then sleeps, and she cancels it.
+fn cancelled_behind_an_echo() -> World {
+    let mut world = with_a_tablet();
+    world.only(&[]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.wake(&[OWNER, 2, 3, 4]);
+    let removal = remove(&mut world, STOLEN);
+    world.wake(&[OWNER, 6]);
+    world.call(OWNER, |node| node.cancel(removal)).unwrap();
+    world.wake(&[OWNER]);
+    world
+}
+
+#[test]
+fn an_old_echo_does_not_revive_a_removal_that_was_cancelled_before_the_new_key_won() {
+    let mut world = cancelled_behind_an_echo();
+    world.wake(&[2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    world.put(TABLET, "password", b"new");
+    meet(&mut world, &[&GUARDIANS[..], &[TABLET]].concat(), &[NEAR, FAR]);
+    assert!(has_read(&mut world, b"new"));
+}
+
+#[test]
+fn a_mailbox_that_has_only_the_cancel_heeds_the_echo_of_a_further_removal() {
+    let mut world = cancelled_behind_an_echo();
+    world.set_online(FAR, false);
+    remove(&mut world, STOLEN);
+    world.wake(&[OWNER, TABLET]);
+    world.put(TABLET, "password", b"new");
+    world.wake(&[TABLET, 2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    meet(&mut world, &GUARDIANS, &[FAR]);
+    assert!(!has_read(&mut world, b"new"), "he has read it");
+}
+
 #[test]
 fn a_save_that_waited_for_the_removers_new_key_leaves_though_another_proposal_wins() {
     let mut world = World::new(2);

@@ -30,10 +30,14 @@ impl Owner<'_> {
         };
         let drops = self.env.vault.own().open.iter().filter_map(key_drop).collect();
         let echoes = journal.echoes_of(&mut self.env.rows, device.seat.phone())?;
-        let open = Dropping { drops, echoes };
+        let said: Dropping =
+            journal.letter(&mut self.env.rows, device.seat.key, None)?.unwrap_or_default();
+        let next_version = self.env.vault.record(journal.id)?.version.saturating_add(1);
+        let edition = if drops == said.drops { said.edition } else { next_version };
+        let open = Dropping { drops, edition, echoes };
         // Not every replica knows what its earlier seat has said, so it does not rely on that.
-        let said = journal.letter(&mut self.env.rows, device.seat.key, None)?.unwrap_or_default();
-        if open != said || open != journal.dropping_by(&mut self.env.rows, &device)? {
+        let heeded = journal.dropping_by(&mut self.env.rows, &device)?;
+        if open != said || open != (Dropping { edition, ..heeded }) {
             self.env.say(journal, device.seat.key, 0, open.body())?;
         }
         Ok(())
