@@ -23,3 +23,4 @@
 
 **What is left.** The cancel goes with the old seat. So a replica that has missed it still heeds the old echo: it shows the tablet as leaving, and gives it no facts, until the remover wakes. The others give them.
 In the tester's case that is Ann's phone, which slept until the commit. To echo the cancel too would let a thief's false echo end a true removal.
+The expected failure is `known_issue_a_device_that_has_missed_the_cancel_heeds_no_old_echo`.

@@ -569,6 +569,19 @@ fn an_old_echo_does_not_revive_a_removal_that_was_cancelled_before_the_new_key_w
 }
 
 #[test]
+#[should_panic(expected = "the tablet keeps it back")]
+fn known_issue_a_device_that_has_missed_the_cancel_heeds_no_old_echo() {
+    let mut world = cancelled_behind_an_echo();
+    world.wake(&[2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    meet(&mut world, &[&GUARDIANS[..], &[TABLET]].concat(), &[NEAR, FAR]);
+    meet(&mut world, &[TABLET], &[]);
+    world.put(TABLET, "password", b"new");
+    world.run_for(30_000);
+    assert!(has_read(&mut world, b"new"), "the tablet keeps it back");
+}
+
+#[test]
 fn a_mailbox_that_has_only_the_cancel_heeds_the_echo_of_a_further_removal() {
     let mut world = cancelled_behind_an_echo();
     world.set_online(FAR, false);
