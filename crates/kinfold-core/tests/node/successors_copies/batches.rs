@@ -284,8 +284,7 @@ fn a_batch_follows_a_twin_of_another_devices_pending_copy() {
 }
 
 #[test]
-#[should_panic(expected = "half of the batch is acknowledged")]
-fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_nine_values() {
+fn a_batch_is_copied_whole_though_one_of_its_keys_has_nine_values() {
     let mut world = World::new(0);
     world.only(&[]);
     let snapshot = world.peers[SECOND].disk.snapshot();
@@ -299,12 +298,20 @@ fn known_issue_a_batch_is_copied_whole_though_one_of_its_keys_has_nine_values() 
     add_photo(&mut world);
     world.only(&[OWNER, SECOND]);
     meet(&mut world, &GUARDIANS, &[OWNER]);
-    assert_eq!(world.get(OWNER, "album", Scope::Latest).unwrap().len(), 9);
+    let before = world.get(OWNER, "album", Scope::Latest).unwrap();
+    assert_eq!(before.len(), 9);
     set_metered(&mut world, true);
     found_alone(&mut world);
     let has_album = world.settled(OWNER, "album").contains(&b"has the photo".to_vec());
     let has_photo = !world.settled(OWNER, "photo").is_empty();
     assert_eq!(has_album, has_photo, "half of the batch is acknowledged");
+    set_metered(&mut world, false);
+    wake(&mut world, &[OWNER]);
+    let albums = world.settled(OWNER, "album");
+    assert!(albums.contains(&b"has the photo".to_vec()) && albums[0] == before[0]);
+    assert_eq!((albums.len(), world.settled(OWNER, "photo").len()), (8, 1));
+    let kept = BTreeSet::from_iter(world.get(OWNER, "album", Scope::History).unwrap());
+    assert_eq!((kept, orphans(&mut world, OWNER).len()), (BTreeSet::from_iter(before), 1));
 }
 
 #[test]

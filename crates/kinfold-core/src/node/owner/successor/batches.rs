@@ -276,13 +276,16 @@ impl Copying<'_, '_> {
         entries: &mut BTreeMap<Key, Entry>,
         behind: &mut Vec<Head>,
     ) -> Result<bool> {
-        let plan = self.plan_afresh(key)?;
+        let mut plan = self.plan_afresh(key)?;
         let outline = &self.pass.batches.outlines[key];
-        if plan.awaits_doubts || outline.values.len() > COPIED_VALUES_MAX {
+        if plan.awaits_doubts {
             return Ok(false);
         }
         let source = outline.values.get(*at).cloned();
         let is_it = |it: &&Source| source.iter().any(|its| its.version.save == it.version.save);
+        if outline.is_surplus(*at) {
+            plan.doubted.extend(plan.values.extract_if(.., |it| is_it(&&*it)));
+        }
         let value = plan.values.iter().chain(&plan.twinned).find(is_it).cloned();
         if let Some(doubted) = plan.doubted.iter().find(is_it) {
             self.set_aside(key, doubted)?;
@@ -338,6 +341,15 @@ impl Copying<'_, '_> {
 }
 
 impl Outline {
+    /// Whether the value `at` that place is set aside, since the key has too many. The first stays, and then those of batches.
+    fn is_surplus(&self, at: usize) -> bool {
+        let mut places = Vec::from_iter(0..self.values.len());
+        let is_of_batch =
+            |at: usize| self.values[at].write.as_ref().is_some_and(Write::is_of_batch);
+        places.sort_by_key(|it| *it > 0 && !is_of_batch(*it));
+        places.into_iter().skip(COPIED_VALUES_MAX).any(|it| it == at)
+    }
+
     fn vacates(&self) -> bool {
         !(self.ends.is_empty() || self.vacating.is_empty())
     }
