@@ -10,6 +10,8 @@ The acknowledged value then had neither name, also in a recovery. The completion
 **Fix.** A discard first saves the value again under its old name, and settles only behind that save. It finds old names by contents, among the other keys of the batch, and follows chains of moves.
 The new save spares the orphans of the old name, so they stay the owner's to decide. If the old name has several values, or has been vacated for good already, the discard is a conflict.
 
+That is now done [only while the move can settle](discard-of-new-name-undoes-edit-of-old.md).
+
 A batch is now also completed if its rest has the last name of a value. A recovery lacked that value before.
 
 | Other cures | Why not |
@@ -23,6 +25,5 @@ A batch is now also completed if its rest has the last name of a value. A recove
 
 **Cost.** Discarding a new name takes the value's room once more, so it can answer `full`. Discarding the old name afterwards takes it again, until a compaction. A discard reads the other keys of its batch.
 
-**Left.** A discard by an earlier release does none of this. Nor does a `put` or `delete` of the new name, which ends the value as it would after the move: `known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted`.
-Those calls would have to save a value under a key that the app has not named. That undoes another device's delete of it, holds a note up behind a film, and cannot be done in a full journal.
+**Left.** A discard by an earlier release does none of this. A `put` or `delete` of the new name is [refused instead](delete-of-orphaned-new-name-loses-value.md).
 A put and a delete that were saved one by one are no move, so such a delete still ends the value if an edit by 0.9.0 settles it.

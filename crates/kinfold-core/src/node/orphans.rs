@@ -67,7 +67,7 @@ impl Node {
 
     /// Saves again the value that the key has without its orphans, or deletes the key if it has
     /// none. A removed device's orphans stay in its history. A value that they had moved here is saved
-    /// again under its old name. It is a conflict if either key has several values, since any save
+    /// again under its old name, if that move can still settle. It is a conflict if either key has several values, since any save
     /// would replace them all, or if that value has lost its old name already.
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {

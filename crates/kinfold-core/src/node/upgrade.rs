@@ -12,6 +12,7 @@ mod dates;
 mod folders;
 mod hidden_rows;
 mod lists;
+mod moves;
 mod notes;
 mod old_discards;
 pub(super) mod parcel_1;

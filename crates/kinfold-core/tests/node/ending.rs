@@ -16,6 +16,15 @@ const NONE: [&str; 0] = [];
 fn family() -> World {
     let mut world = World::unfounded(1, |_| {});
     world.journal = world.found(OWNER, &DEVICES[1..], &GUARDIANS, 0);
+    asleep(world)
+}
+
+/// The same with a fifth device, which runs 0.9.0 and never wakes.
+fn mixed_family() -> World {
+    asleep(World::with_an_earlier_device_among(&DEVICES[1..], 1))
+}
+
+fn asleep(mut world: World) -> World {
     with_guardians(&mut world, &DEVICES);
     world.set_online(PHONES, false);
     world
@@ -69,7 +78,10 @@ fn recovered(world: &mut World) -> Vec<String> {
 
 /// All devices hold the acknowledged `value`, and later large ones stay pending.
 fn with_a_shared(value: &[u8]) -> World {
-    let mut world = family();
+    share(family(), value)
+}
+
+fn share(mut world: World, value: &[u8]) -> World {
     world.put(OWNER, "old", value);
     with_guardians(&mut world, &DEVICES);
     set_guardians_metered(&mut world, true);
@@ -892,7 +904,11 @@ fn put(key: &str, value: &[u8]) -> KeyEdit {
 
 /// The second device has the tablet's `batches` as orphans. The laptop has edited a later index, which will settle them.
 fn with_orphans_that_will_settle(will: &[u8], batches: &[Vec<KeyEdit>]) -> World {
-    let mut world = with_a_shared(will);
+    leave_orphans(mixed_family(), will, batches)
+}
+
+fn leave_orphans(family: World, will: &[u8], batches: &[Vec<KeyEdit>]) -> World {
+    let mut world = share(family, will);
     set_guardians_metered(&mut world, false);
     world.put(OWNER, "other", b"list");
     with_guardians(&mut world, &DEVICES);
@@ -928,9 +944,89 @@ fn a_value_keeps_its_old_name_if_its_move_settles_after_the_new_name_was_discard
 }
 
 #[test]
+fn no_save_ends_an_orphaned_new_name_while_an_earlier_release_may_settle_the_move() {
+    for batch in [will_renamed(), [put("new", b"will"), put("old", b"fresh")]] {
+        let (mut world, new) =
+            (with_orphans_that_will_settle(b"will", &[batch.into()]), Key::from("new"));
+        let used_bytes = world.call(SECOND, Node::space).unwrap().used_bytes;
+        for saved in [
+            world.call(SECOND, |node| node.delete(&new).map(drop)),
+            world.call(SECOND, |node| node.put(&new, b"note").map(drop)),
+            world.call(SECOND, |node| node.put(&new, &large("film")).map(drop)),
+            world.call(SECOND, |node| node.apply(&[put("a", b""), put("new", b"")], &[]).map(drop)),
+        ] {
+            assert!(
+                matches!(&saved, Err(Error::Refused(why)) if why.contains("\"old\"")),
+                "{saved:?}"
+            );
+        }
+        assert_eq!(world.call(SECOND, Node::space).unwrap().used_bytes, used_bytes);
+    }
+}
+
+#[test]
+fn an_orphaned_new_name_is_free_once_either_name_is_decided_or_all_devices_have_upgraded() {
+    let ways_out: [fn(&mut World); 5] = [
+        |world| _ = decide(world, "new", Node::discard_orphan).unwrap(),
+        |world| _ = decide(world, "old", Node::discard_orphan).unwrap(),
+        |world| _ = world.put(SECOND, "old", b"edit"),
+        |world| rename(world, SECOND, ("new", b"will"), false),
+        |world| with_guardians(world, &[SECOND, EARLIER]),
+    ];
+    for way_out in ways_out {
+        let mut world = with_orphans_that_will_settle(b"will", &[will_renamed().into()]);
+        way_out(&mut world);
+        world.put(SECOND, "new", b"note");
+    }
+    let mut world =
+        with_orphans_that_will_settle(b"will", &[vec![put("new", b"junk"), put("old", b"")]]);
+    world.put(SECOND, "new", b"note");
+}
+
+/// The second device discards a rename's new name. It has missed the owner's delete of the old one.
+fn assert_discard_undoes_no_delete(family: World) {
+    let mut world = leave_orphans(family, b"will", &[will_renamed().into()]);
+    world.call(OWNER, |node| node.delete(&"old".into())).unwrap();
+    with_guardians(&mut world, &[OWNER]);
+    decide(&mut world, "new", Node::discard_orphan).unwrap();
+    with_guardians(&mut world, &[OWNER, SECOND]);
+    assert_eq!(settled(&mut world, OWNER), NONE, "the deleted value is back");
+}
+
+#[test]
+fn the_discard_of_a_new_name_undoes_no_delete_of_the_old_one() {
+    assert_discard_undoes_no_delete(family());
+}
+
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_discard_undoes_no_delete_though_a_device_has_yet_to_upgrade() {
+    assert_discard_undoes_no_delete(mixed_family());
+}
+
+#[test]
+fn half_a_swap_is_not_completed_together_with_a_rename_whose_new_name_may_be_deleted() {
+    let mut world = with_a_shared(b"will");
+    set_guardians_metered(&mut world, false);
+    world.put(OWNER, "index", b"first");
+    world.put(OWNER, "other", b"second");
+    with_guardians(&mut world, &DEVICES);
+    let swap = [put("index", b"second"), put("other", b"first")];
+    remove_and_edit(&mut world, &[swap, will_renamed()].concat());
+    with_guardians(&mut world, &[SECOND]);
+    meet(&mut world, &[SECOND, LAPTOP]);
+    assert_eq!(world.call(SECOND, |node| node.orphans_of(&"new".into())).unwrap().len(), 1);
+    world.call(SECOND, |node| node.delete(&"new".into())).unwrap();
+    with_guardians(&mut world, &[OWNER, LAPTOP]);
+    with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
+    assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
+    assert_eq!(recovered(&mut world), ["will"]);
+}
+
+#[test]
 #[should_panic(expected = "the value has neither name")]
 fn known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted() {
-    let mut world = with_orphans_that_will_settle(b"will", &[will_renamed().into()]);
+    let mut world = leave_orphans(family(), b"will", &[will_renamed().into()]);
     world.call(SECOND, |node| node.delete(&"new".into())).unwrap();
     with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
     assert_eq!(world.settled(OWNER, "index"), [b"edit"]);

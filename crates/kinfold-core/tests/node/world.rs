@@ -114,10 +114,15 @@ impl World {
 
     /// The same with a third device, which runs 0.9.0 and sleeps. So an edit descends from all that it replaces.
     pub fn with_an_earlier_device(relays: usize) -> Self {
+        Self::with_an_earlier_device_among(&[SECOND], relays)
+    }
+
+    /// The same with these `others` in the second device's place.
+    pub fn with_an_earlier_device_among(others: &[usize], relays: usize) -> Self {
         let mut world = Self::unfounded(relays, |_| {});
         world.set_online(EARLIER, false);
         world.journal = world.call(OWNER, Node::create_identity).unwrap();
-        let mut devices = world.enlist(OWNER, Role::Device, &[SECOND]);
+        let mut devices = world.enlist(OWNER, Role::Device, others);
         devices.push(world.enlist_earlier(EARLIER));
         let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
         let holders = Holders { threshold: 3, guardians, friends: Vec::new(), wait_s: 0 };

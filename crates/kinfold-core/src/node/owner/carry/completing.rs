@@ -4,7 +4,7 @@
 //! device adopts it with a base. A thief gains nothing, since he could have put those writes first.
 //!
 //! It adopts no write that vacates its key, since the owner may have dismissed the value's new name on a device that
-//! has yet to say so. Only if the settled part has taken a value's old name does it need the rest at any rate.
+//! has yet to say so. Only if the settled part has taken the old name of each value that moves is the rest safe.
 
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
@@ -33,8 +33,8 @@ impl Owner<'_> {
         Ok(heads)
     }
 
-    /// Whether each write after `part` and up to `last` is still an orphan, and none vacates its key unless one has
-    /// the last name of a value.
+    /// Whether each write after `part` and up to `last` is still an orphan, and none vacates its key unless they have
+    /// the last name of each value that has moved to them, and there is such a value.
     fn may_adopt(&mut self, journal: &Journal, part: Place, last: Place) -> Result<bool> {
         let (batch, mut puts, mut vacates) = (self.batch_up_to(journal, last)?, Vec::new(), false);
         for (place, plain) in batch.into_iter().filter(|(place, _)| place.seq > part.seq) {
@@ -48,12 +48,16 @@ impl Owner<'_> {
         if !vacates {
             return Ok(true);
         }
+        let mut has_last_name = false;
         for put in puts {
-            if self.old_names(journal, put)?.iter().any(|it| it.is_vacated) {
-                return Ok(true);
+            for name in self.old_names(journal, put)? {
+                if !name.is_vacated {
+                    return Ok(false);
+                }
+                has_last_name = true;
             }
         }
-        Ok(false)
+        Ok(has_last_name)
     }
 
     /// Whether the closings of its seat's removal lack the write at `place`, and an edit that knew of no removal has

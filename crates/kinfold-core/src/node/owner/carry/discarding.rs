@@ -2,13 +2,14 @@
 //!
 //! They stay dismissed if they settle after all: through an edit by a device of 0.9.0, a completion, or their own
 //! phone's new seat. The rest of their batches then counts, and may end a value that had moved to this key. So that
-//! value is first saved again under its old name, beside the orphans there, which are the owner's to decide.
+//! value is first saved again under its old name, beside the orphans there, which are the owner's to decide. That can
+//! undo another device's edit of it, so it is done only while they can settle.
 
 use std::collections::BTreeSet;
 
 use super::repeating::part_of;
 use super::ties::Small;
-use crate::journal::Journal;
+use crate::journal::{Journal, Place};
 use crate::node::Owner;
 use crate::node::env::stretches::Spare;
 use crate::node::owner::values::body::Value;
@@ -31,13 +32,21 @@ impl Owner<'_> {
         let (current, orphans) = self.split_orphans(journal, key)?;
         let (value, mut lane) = (only_value(journal, &current)?, Lane::Main);
         let mut exposed = Vec::new();
-        for name in self.old_names_behind(journal, key, &orphans)? {
+        let (names, has_last_name) = match self.may_settle(journal, &orphans)? {
+            true => self.old_names_behind(journal, (key, &orphans), &[key])?,
+            false => Default::default(),
+        };
+        if has_last_name {
+            return Err(Error::Conflict);
+        }
+        for name in names {
             let (current, orphans) = self.split_orphans(journal, &name)?;
             lane = lane.max(self.pending_lane(journal, &name)?);
-            if orphans.iter().any(|it| !current.iter().any(|write| write.spares_value(&it.save)))
-                && let Some(value) = only_value(journal, &current)?
-            {
-                exposed.push((name, value, orphans));
+            if may_end(&orphans, &current) {
+                exposed.extend(only_value(journal, &current)?.map(|it| (name, it, orphans)));
+            } else if !orphans.is_empty() && self.has_pending_bulk(journal) {
+                // That may be a value which an earlier discard has saved again behind this one.
+                lane = Lane::Bulk;
             }
         }
         for (name, value, orphans) in &exposed {
@@ -53,6 +62,48 @@ impl Owner<'_> {
             (Some(value), Lane::Main) => self.write_again(journal, key, value.place, Lost::Keep),
             (Some(value), Lane::Bulk) => self.save_beside(journal, (key, &value), &[], lane),
         }
+    }
+
+    /// A key that is not among `keys`, and that shows a value which an orphan has moved to `key`.
+    pub(in crate::node) fn exposed_old_name(
+        &mut self,
+        journal: &mut Journal,
+        (key, keys): (&Key, &[&Key]),
+    ) -> Result<Option<Key>> {
+        let may_be_orphan = |it: &Write| {
+            !journal.epoch.has_device(journal.seat_at(it.place))
+                && !journal.root.settled.has(it.place)
+        };
+        if !self.newest(journal, key)?.iter().any(may_be_orphan) {
+            return Ok(None);
+        }
+        self.seal(journal)?;
+        let orphans = self.split_orphans(journal, key)?.1;
+        for name in self.old_names_behind(journal, (key, &orphans), keys)?.0 {
+            let (current, orphans) = self.split_orphans(journal, &name)?;
+            if current.iter().any(|it| it.bytes.is_some()) && may_end(&orphans, &current) {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether an edit may settle any of the `orphans`, or their own phone, or the completion of a batch.
+    fn may_settle(&mut self, journal: &Journal, orphans: &[Orphan]) -> Result<bool> {
+        let live = self.live(journal)?;
+        for Orphan { save, .. } in orphans {
+            if journal.removal_of(&mut self.env.rows, save.log.seat)?.is_none() {
+                return Ok(true);
+            }
+            if let Some(place) = journal.find(&mut self.env.rows, save)?
+                && let part = (Place { seq: live.get(place.branch), ..place })
+                && part.seq > journal.root.branches[part.branch].start
+                && self.last_of_batch(journal, part)?.is_some_and(|last| last.seq >= place.seq)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(self.earlier_device(journal)?.is_some())
     }
 
     /// Saves the `value` of `key` again, in `lane` at least, and leaves it the `orphans`.
@@ -71,28 +122,30 @@ impl Owner<'_> {
     }
 
     /// The keys from which values have moved to the `orphans` of `key` or to the puts before them, also by way of others.
+    /// It passes over those that are `written` too, and stops at one that an earlier discard has saved again.
+    /// Also says whether any of those values has lost its old name already.
     fn old_names_behind(
         &mut self,
         journal: &Journal,
-        key: &Key,
-        orphans: &[Orphan],
-    ) -> Result<BTreeSet<Key>> {
+        (key, orphans): (&Key, &[Orphan]),
+        written: &[&Key],
+    ) -> Result<(BTreeSet<Key>, bool)> {
         let last = orphans.iter().filter_map(|it| Some((it.save, it.bytes?)));
         let mut puts = Vec::from_iter(last);
         puts.extend(self.puts_before(journal, key, orphans)?);
-        let mut names = BTreeSet::new();
+        let (mut names, mut has_last_name) = (BTreeSet::new(), false);
         while let Some(put) = puts.pop() {
             for OldName { key: name, is_vacated } in self.old_names(journal, put)? {
-                if is_vacated {
-                    return Err(Error::Conflict);
-                }
-                if name != *key && names.insert(name.clone()) {
-                    let orphans = self.split_orphans(journal, &name)?.1;
-                    puts.extend(self.puts_before(journal, &name, &orphans)?);
+                has_last_name |= is_vacated;
+                if !is_vacated && !written.contains(&&name) && names.insert(name.clone()) {
+                    let (current, orphans) = self.split_orphans(journal, &name)?;
+                    if may_end(&orphans, &current) {
+                        puts.extend(self.puts_before(journal, &name, &orphans)?);
+                    }
                 }
             }
         }
-        Ok(names)
+        Ok((names, has_last_name))
     }
 
     /// The puts of `key` that are not live, and that its `orphans` have replaced in their branches. Each has its length.
@@ -149,6 +202,11 @@ impl Owner<'_> {
         }
         Ok(names)
     }
+}
+
+/// Whether a key has `orphans` that would end its `current` writes if they settled.
+fn may_end(orphans: &[Orphan], current: &[Write]) -> bool {
+    orphans.iter().any(|it| !current.iter().any(|write| write.spares_value(&it.save)))
 }
 
 /// The value among a key's `current` writes. Several are a conflict, since any save would replace them all.

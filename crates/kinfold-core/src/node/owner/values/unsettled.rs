@@ -322,7 +322,9 @@ pub(super) fn turn(log: LogId) -> (u32, u32) {
 }
 
 /// Each branch of a seat that has left, with the positions in it that are not settled.
-fn unsettled_of_the_departed(journal: &Journal) -> Vec<(usize, RangeInclusive<u64>)> {
+pub(in crate::node) fn unsettled_of_the_departed(
+    journal: &Journal,
+) -> Vec<(usize, RangeInclusive<u64>)> {
     let departed = journal.branches().filter(|(_, b)| !journal.epoch.has_device(b.tip.log.seat));
     let unsettled = departed.map(|(tip, branch)| {
         (tip.branch, journal.root.settled.get(tip.branch).max(branch.start) + 1..=tip.seq)

@@ -1,0 +1,9 @@
+# Discards are tested beside a device of 0.9.0
+
+Three tests in `ending.rs` have a discarded move settle through an edit in the manner of 0.9.0, but all their devices said that they had upgraded. A discard now [saves a moved value again only while the move can settle](../bugs/discard-of-new-name-undoes-edit-of-old.md). So their set-up, `with_orphans_that_will_settle`, has a fifth device, which runs 0.9.0. Their checks are unchanged:
+
+- `a_value_keeps_its_old_name_if_its_move_settles_after_the_new_name_was_discarded`
+- `the_other_half_of_a_discarded_swap_stays_an_orphan_that_cannot_be_kept`
+- `the_discard_of_a_new_name_settles_only_behind_the_large_value_under_the_old_one`
+
+The former set-up stands for an edit that arrives after its device has upgraded. A discard no longer guards against that. `known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted` keeps it.
