@@ -4,7 +4,7 @@
 - **Showed:** a confirmed save was on two relays. Each had under 5 MiB free, and met rot in any row of that mailbox. The save was gone.
 - **Cause:** a salvage writes, so a relay with no room for it forgot the mailbox.
 - **Fix:** it closes the mailbox. The rows stay as they are, phones hear `busy`, and twins get no digest, so it counts as no copy. Each tending looks for room, and then salvages it.
-  A placard or a mailbox of another cell is still dropped, since nothing of those is lost by that.
+  A placard or a mailbox of another cell is still dropped, since nothing of those is lost by that. So is one [that both twins can spare](closed-mailbox-keeps-restarted-twins-unsure.md).
 - **The same mistake elsewhere:**
   - A salvaged mailbox has its facts in a tail. An upload that found no room dropped that tail, and so could the sweep of a nearly full relay. A tail now gives way to nothing while its mailbox is being refilled or the disk has no room, and the refill waits for that room.
   - Only memory says that a mailbox is closed. After a restart its digest matched the twins', which ended the damage with the rot still there. A damaged mailbox is now read through once before its refill.

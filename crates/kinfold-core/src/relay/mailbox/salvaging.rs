@@ -5,9 +5,10 @@
 //! follows from. No signature covers a body's place, so a scrap with any also waits for a haul to read them. The mailbox
 //! counts as damaged all the same.
 //!
-//! That takes room. With none, the mailbox is *closed*: its rows stay as they are, and all work on it fails.
+//! That takes room. With none, the mailbox is *closed*: its rows stay as they are, and all work on it fails. That keeps a twin that
+//! restarts from catching up. So it is dropped after all if both twins were well when it was closed, since they have all.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{PoisonError, RwLock};
 
@@ -17,23 +18,31 @@ use crate::chain::Beginning;
 use crate::ids::decode;
 use crate::journal::{Journal, Segment, Work};
 use crate::relay::slip::Slip;
-use crate::relay::{Bin, Mailboxes, Remains, forgetting, objects};
+use crate::relay::{Bin, Certainty, Mailboxes, Remains, forgetting, objects};
 use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::statement::Statement;
 use crate::{DiskError, Error, JournalId, Result, Row, Time};
 
-/// The mailboxes that are closed.
+/// The mailboxes that are closed. Each has the time of that, unless it may be a last copy and so waits for room.
 #[derive(Default)]
-pub(in crate::relay) struct Closed(RwLock<BTreeSet<JournalId>>);
+pub(in crate::relay) struct Closed(RwLock<BTreeMap<JournalId, Option<u64>>>);
 
 impl Closed {
     pub fn has(&self, id: JournalId) -> bool {
-        self.0.read().unwrap_or_else(PoisonError::into_inner).contains(&id)
+        self.0.read().unwrap_or_else(PoisonError::into_inner).contains_key(&id)
     }
 
-    /// Returns whether it was open.
-    fn close(&self, id: JournalId) -> bool {
-        self.0.write().unwrap_or_else(PoisonError::into_inner).insert(id)
+    fn close(&self, id: JournalId, at_ms: Option<u64>) {
+        self.0.write().unwrap_or_else(PoisonError::into_inner).insert(id, at_ms);
+    }
+
+    /// Whether the twins, which are known to be well [until then](Mailboxes::twins_well_until_ms), make it needless.
+    fn is_spare(&self, id: JournalId, until_ms: Option<u64>) -> bool {
+        let mut closed = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let Some(at_ms) = closed.get_mut(&id) else { return false };
+        // A twin that gets well later may have lost what only this copy has.
+        *at_ms = at_ms.filter(|_| until_ms.is_some());
+        at_ms.is_some() && *at_ms < until_ms
     }
 
     fn open(&self, id: JournalId) {
@@ -48,7 +57,10 @@ impl Mailbox {
         let may_go = relay.is_placard(self.id) || relay.is_foreign(self.id);
         let has_room = relay.has_room_to_salvage();
         if !has_room && !may_go {
-            return self.close(relay);
+            self.close(relay, now)?;
+            if !relay.closed.is_spare(self.id, relay.twins_well_until_ms()) {
+                return Ok(());
+            }
         }
         relay.note_damage(self.id)?;
         relay.closed.open(self.id);
@@ -87,8 +99,11 @@ impl Mailbox {
         Ok(())
     }
 
-    fn close(&mut self, relay: &Mailboxes) -> Result<()> {
-        if relay.closed.close(self.id) {
+    fn close(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        if !relay.closed.has(self.id) {
+            // Nothing says how the twins were when it met damage before, or before a restart.
+            let is_first = relay.certainty_of(self.id) != Certainty::Damaged;
+            relay.closed.close(self.id, is_first.then_some(now.monotonic_ms));
             self.unload(relay);
             self.twinning.forget_goods();
             relay.note_damage(self.id)?;

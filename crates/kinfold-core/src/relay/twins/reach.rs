@@ -79,6 +79,18 @@ impl Mailboxes {
         })
     }
 
+    /// Until when both twins are known to be sure, to reach each other and to have room, unless one is not so.
+    ///
+    /// One of them then has each confirmed save, and can salvage it. One that owes a reply is known only until it began to.
+    pub(in crate::relay) fn twins_well_until_ms(&self) -> Option<u64> {
+        let state = self.reviewed_state(self.twins.as_ref()?);
+        let until_ms = |it: &Twin| {
+            (it.is_sure_and_in_reach() && it.report.has_sure_third && !it.report.is_short)
+                .then(|| it.silent_ms.unwrap_or(u64::MAX))
+        };
+        state.twins.values().map(until_ms).min()?
+    }
+
     /// Whether both twins are known to understand what came with `revision`.
     pub(in crate::relay) fn twins_know(&self, revision: Revision) -> bool {
         self.twins.as_ref().is_none_or(|twins| twins.standing().revision >= Some(revision))

@@ -315,6 +315,55 @@ fn a_mailbox_that_waits_for_room_counts_as_no_copy() {
     assert!(trio.was_shown(phone, &people, head), "the other two go on");
 }
 
+/// Whether B catches up after a restart, once A has met rot on a full disk while `meanwhile` was so.
+fn catches_up_beside_rot_on_a_full_disk(meanwhile: fn(&mut Trio)) -> bool {
+    let people = People::new(1);
+    let (mut trio, head) = Trio::with_save(&people);
+    trio.set_full(&[A], true);
+    meanwhile(&mut trio);
+    trio.run(2 * OUT_MS);
+    trio.fail_read(A, &people);
+    [A, B].into_iter().for_each(|site| trio.link(site, C));
+    trio.run(2 * OUT_MS);
+    // A mailbox that is dropped frees the room that its refill takes.
+    let is_closed = trio.relay(A).mailboxes().closed.has(people.id);
+    trio.set_full(&[A], is_closed);
+    trio.run(2 * OUT_MS);
+    trio.restart(B);
+    trio.run(4 * OUT_MS);
+    assert!(trio.synced_copies(&people, head) >= 2);
+    trio.figures(B).certainty == Certainty::Sure && !trio.doubts(B, &people)
+}
+
+#[test]
+fn a_twin_catches_up_beside_a_full_relay_that_has_met_rot_while_both_twins_were_well() {
+    assert!(catches_up_beside_rot_on_a_full_disk(|_| ()));
+}
+
+#[test]
+#[should_panic = "it stays unsure"]
+fn known_issue_a_twin_catches_up_beside_a_closed_mailbox() {
+    assert!(catches_up_beside_rot_on_a_full_disk(|trio| trio.isolate(C)), "it stays unsure");
+}
+
+#[test]
+fn a_full_relay_keeps_a_damaged_mailbox_for_good_if_a_twin_was_away_or_full() {
+    let troubles: [fn(&mut Trio); 2] = [|it| it.isolate(C), |it| it.set_full(&[C], true)];
+    for trouble in troubles {
+        let people = People::new(1);
+        let (mut trio, _) = Trio::with_save(&people);
+        trio.set_full(&[A], true);
+        trouble(&mut trio);
+        trio.fetch(B, &people);
+        trio.run(2 * OUT_MS);
+        trio.fail_read(A, &people);
+        trio.set_full(&[C], false);
+        trio.rejoin(C);
+        trio.run(4 * OUT_MS);
+        assert!(trio.relay(A).mailboxes().closed.has(people.id));
+    }
+}
+
 #[test]
 fn what_was_salvaged_gives_way_to_no_upload_on_a_disk_that_has_filled_since() {
     let people = People::new(1);
