@@ -11,3 +11,12 @@ To mend it, tear two records in the case, and keep a row and an expected failure
 **Mended.** The case tears two records of one log, with a restart between them. A torn header and two large writes at once each have an expected failure, and share a row of the known issues.
 
 **Still narrower.** No case plays the hole that a real 0.9.0 leaves. The expected failures make their traces by hand too.
+
+## After the fix was undone
+
+It gave [a wrong answer](../bugs/cut-old-log-passes-for-a-kill.md). The case is unchanged, and is an expected failure again.
+
+| Check | Was | Is |
+| --- | --- | --- |
+| `a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on` | No loss, unless a rotten record hides behind it. | `a_record_that_is_cut_short_is_a_loss_even_once_its_relay_has_gone_on` demands a loss for the same bytes. |
+| `a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is` | A record of zeros is no loss. | `zeros_or_rot_in_a_record_are_a_loss` demands a loss there too, and none for a sound log. |

@@ -6,9 +6,6 @@
 //! | Whole | Counts | Counts, and is written afresh. After a failed sync, the system may still show what the disk lacks. |
 //! | Not whole | Is a loss | Was never confirmed |
 //!
-//! Earlier releases noted no synced end. In their logs only the two traces of a kill count as never confirmed: a record
-//! in the midst of which the next start went on, and zeros in just the place of whole records.
-//!
 //! A lone relay's mailbox goes back to before a loss. That of a cell goes on, since it may have the last copy of a later
 //! save. It is left with pieces that read as damaged, and its relay salvages the rest.
 
@@ -24,9 +21,6 @@ use crate::folder::unless_full;
 
 /// A record is longer than its name. Anything shorter was left out on purpose.
 const LEFT_OUT_BYTES_MAX: u64 = size_of::<Name>() as u64;
-
-/// A disk loses whole sectors, and no sector is smaller.
-const SECTOR_BYTES: u64 = 512;
 
 /// What a start has stepped over.
 #[derive(Default)]
@@ -48,8 +42,6 @@ struct Replay<'a> {
     /// Where the last record ended.
     end: u64,
     skipped: Skipped,
-    /// With no synced end: where the last record should end if it is not whole, and its bin if that needs it.
-    unwhole: Option<(u64, Option<Name>)>,
     /// The pieces that were applied though they fail their checksums.
     rotten: BTreeMap<Name, Vec<Piece>>,
     /// The bins that have gone on after a commit that is lost. Nothing says what that had replaced.
@@ -63,13 +55,11 @@ pub(super) fn replay(
     salt: u64,
     shards: &mut [(Shard, u64)],
 ) -> Result<Skipped, DiskError> {
-    let (skipped, unwhole, rotten, broken) = Default::default();
-    let mut replay =
-        Replay { log, salt, shards, synced, end: from, skipped, unwhole, rotten, broken };
+    let (skipped, rotten, broken) = Default::default();
+    let mut replay = Replay { log, salt, shards, synced, end: from, skipped, rotten, broken };
     for segment in log.all().iter().filter(|segment| segment.end() > from) {
         replay.read(segment, from.max(segment.start))?;
     }
-    replay.blame_unwhole();
     replay.pass(log.end()..log.end());
     Ok(replay.finish())
 }
@@ -81,13 +71,10 @@ impl Replay<'_> {
         let (bytes, mut at) = (segment.read_to_end(from)?, from);
         while let Some(rest @ [first, ..]) = bytes.get((at - from) as usize..) {
             let Some((header, start)) = Header::decode(rest, self.salt ^ at) else {
-                self.skipped.is_any |= *first != 0 && self.unwhole.is_none();
+                self.skipped.is_any |= *first != 0;
                 at += 1;
                 continue;
             };
-            if self.synced.is_none() {
-                self.pass_in_old_log(segment, at, &bytes[..(at - from) as usize]);
-            }
             let place = at..at + (start + header.pieces_bytes()) as u64;
             let (shard, needs_from) = &self.shards[header.name.shard()];
             let (is_needed, pieces) = (at >= *needs_from, &rest[start..]);
@@ -99,11 +86,8 @@ impl Replay<'_> {
                 || (is_salvaged
                     && was_whole == Some(true)
                     && header.pieces_bytes() <= pieces.len());
-            if !is_whole && was_whole.is_none() {
-                self.unwhole = Some((place.end, is_needed.then_some(header.name)));
-            }
-            self.skipped.is_any |= !is_whole && was_whole.is_some();
-            if is_needed && !counts && was_whole == Some(true) {
+            self.skipped.is_any |= !is_whole;
+            if is_needed && !counts && was_whole != Some(false) {
                 self.skipped.losses.add(header.name.into());
             }
             // Later records may lie where the rest of a torn one should have.
@@ -124,33 +108,6 @@ impl Replay<'_> {
             at = place.end;
         }
         Ok(())
-    }
-
-    /// Goes on to the header `at` that position, which follows the bytes `before`.
-    fn pass_in_old_log(&mut self, segment: &Segment, at: u64, before: &[u8]) {
-        let from = at - before.len() as u64;
-        let is_of_kill = match self.unwhole {
-            // Each start wrote a zero first. With any other byte, a rotten record may lie between the two.
-            Some((end, _)) => at < end && before.last() == Some(&0),
-            None => {
-                from <= self.end + LEFT_OUT_BYTES_MAX
-                    && !(at - segment.start).is_multiple_of(SECTOR_BYTES)
-                    && before[self.end.saturating_sub(from) as usize..].iter().all(|it| *it == 0)
-            }
-        };
-        let was_any = self.skipped.is_any;
-        self.pass(at..at);
-        if is_of_kill {
-            (self.skipped.is_any, self.unwhole) = (was_any, None);
-        }
-        self.blame_unwhole();
-    }
-
-    fn blame_unwhole(&mut self) {
-        if let Some((_, name)) = self.unwhole.take() {
-            self.skipped.is_any = true;
-            name.inspect(|name| self.skipped.losses.add((*name).into()));
-        }
     }
 
     /// Applies a record whose pieces begin `at` that position. If any is rotten, it is given their `bytes`.

@@ -117,21 +117,15 @@ mod tests {
         }
     }
 
+    /// A kill leaves the same bytes, and so is called a loss too.
     #[test]
-    fn a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on() {
+    fn a_record_that_is_cut_short_is_a_loss_even_once_its_relay_has_gone_on() {
         let (old, large) = Old::new();
         old.change(|log| log.truncate(large.start + 20_000));
-        assert!(old.has_losses(), "a log that is cut short looks the same");
-        let next = old.change(|log| log.push(0));
+        assert!(old.has_losses());
+        old.change(|log| log.push(0));
         old.commit(3, 300);
-        assert!(!old.has_losses());
-        old.commit(4, 300);
-        old.change(|log| log[next] ^= 1);
-        old.change(|log| {
-            let last = (log.len() + next) / 2 - 1;
-            log[last] |= 1;
-        });
-        assert!(old.has_losses(), "a rotten record hides behind the torn one");
+        assert!(old.has_losses(), "the save may have been confirmed");
     }
 
     #[test]
@@ -156,19 +150,21 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is() {
-        let spoilers = [
-            (false, (|log, large| log[large].fill(0)) as fn(&mut [u8], std::ops::Range<usize>)),
-            (true, |log, large| log[large.start..large.end / 512 * 512].fill(0)),
-            (true, |log, large| log[large.end / 512 * 512 - 512..large.end].fill(0)),
-            (true, |log, large| log[large.start] ^= 1),
-            (true, |log, large| log[large.end - 99] ^= 1),
+    fn zeros_or_rot_in_a_record_are_a_loss() {
+        type Spoiler = fn(&mut [u8], std::ops::Range<usize>);
+        let spoilers: [Spoiler; 6] = [
+            |_, _| (),
+            |log, large| log[large].fill(0),
+            |log, large| log[large.start..large.end / 512 * 512].fill(0),
+            |log, large| log[large.end / 512 * 512 - 512..large.end].fill(0),
+            |log, large| log[large.start] ^= 1,
+            |log, large| log[large.end - 99] ^= 1,
         ];
-        for (case, (is_loss, spoil)) in spoilers.into_iter().enumerate() {
+        for (case, spoil) in spoilers.into_iter().enumerate() {
             let (old, large) = Old::new();
             old.commit(3, 300);
             old.change(|log| spoil(log, large));
-            assert_eq!(old.has_losses(), is_loss, "{case}");
+            assert_eq!(old.has_losses(), case > 0, "{case}");
         }
     }
 }
