@@ -26,3 +26,6 @@
 - **Not taken:** having the other seats wait for a peer that holds their last statement. No peer can show that a statement is the last.
 - **Left:** each journal signs after its own fetch. So a snapshot can still sign for one ward before another's proof arrives, even in the same wake.
   A phone that an earlier release found stale in one journal keeps its other seats until the next proof.
+
+**A draft is spared,** unless the proof is its own. The tester of this change (a model) found that a draft made after the disk was put back lost its seat too, and nobody can seat a draft again.
+Its keys sign nothing that counts, and [a second founding](../two-geneses.md) has its own rule. The test is `it_spares_a_draft_which_nobody_could_seat_again`.

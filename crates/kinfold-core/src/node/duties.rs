@@ -351,10 +351,18 @@ impl Env {
         Ok(statement)
     }
 
-    /// The vault is stale, and there is one for all journals (R15). Whatever shows that must take one
-    /// of its own keys to make, or a ward could cost this phone its seats for others.
+    /// The vault is stale, and there is one for all journals (R15).
     pub(super) fn lose_all_seats(&mut self) -> Result<()> {
         self.journals().into_iter().try_for_each(|id| self.lose_seats(id))
+    }
+
+    /// The same, since a peer has shown it in the journal `shown`. Such a proof must take one of the vault's own keys
+    /// to make, or a ward could cost this phone its seats for others. A draft may be younger than the snapshot,
+    /// and nobody could seat it again, so it needs a proof of its own.
+    pub(super) fn heed_proof(&mut self, shown: JournalId) -> Result<()> {
+        let mut ids = self.journals();
+        ids.retain(|id| *id == shown || !self.is_draft(*id));
+        ids.into_iter().try_for_each(|id| self.lose_seats(id))
     }
 
     pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {

@@ -86,7 +86,7 @@ impl Node {
             {
                 self.with(id, |node, journal| {
                     match journal.offer_beginning(&mut node.env.rows, 0, genesis, || 0)? {
-                        Verdict::Stored => node.env.lose_all_seats(),
+                        Verdict::Stored => node.env.heed_proof(id),
                         _ => Ok(()),
                     }
                 })?;

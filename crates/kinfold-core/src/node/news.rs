@@ -35,7 +35,7 @@ impl Env {
                 if self.vault.records().get(&id).is_some_and(|record| record.forgot(statement)) {
                     // Some kinds are signed by whichever phone a roster or proposal names for the seat.
                     match foreign && statement.is_by_seat(id) {
-                        true => self.lose_all_seats()?,
+                        true => self.heed_proof(id)?,
                         false => self.lose_seats(id)?,
                     }
                 }
@@ -69,7 +69,7 @@ impl Env {
                 let own =
                     devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
                 if foreign && own && record.must_hold_all_of(run.log) {
-                    self.lose_all_seats()?;
+                    self.heed_proof(id)?;
                 } else if self.config.report_held && record.role != Role::Device {
                     self.held.push(Event::Held(id, ids.clone()));
                 } else if foreign && self.own_journal() == Some(id) {

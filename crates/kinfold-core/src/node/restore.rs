@@ -99,7 +99,7 @@ impl Node {
                 let imprint = self.env.imprint(self.env.now.wall_s);
                 let has_draft = self.has_draft_to_fill()?;
                 restore.weight.add(page, imprint, |key| match has_draft {
-                    true => self.restored_list(key).map(|(_, list)| list),
+                    true => self.restored_list(key),
                     false => Ok(Some(Vec::new())),
                 })?;
                 match page {
@@ -168,13 +168,8 @@ impl Node {
         }
     }
 
-    fn restored_list(&mut self, key: &Key) -> Result<(Lost, Option<Dismissed>)> {
+    fn restored_list(&mut self, key: &Key) -> Result<Option<Dismissed>> {
         self.with_unsealed(self.env.own()?, |node, it| node.owner().restored_list(it, key))
-    }
-
-    fn save_restored(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<()> {
-        let (lost, _) = self.restored_list(key)?;
-        self.mutate(key, lane, value, lost).map(drop)
     }
 
     /// These were saved before, so each fact needs only its own room, and may use what is kept for small values.
@@ -185,7 +180,7 @@ impl Node {
             match decode(&plain).ok_or_else(missing)? {
                 Page::Values(values) => {
                     for (key, value) in &values {
-                        self.save_restored(key, Lane::Main, Value::Whole(value))?;
+                        self.put(key, value)?;
                     }
                 }
                 Page::Chunk { key, bytes, chunk } => {
@@ -194,7 +189,8 @@ impl Node {
                     if saved == bytes {
                         let (spans, bytes) =
                             (std::mem::take(&mut spans), std::mem::take(&mut saved));
-                        self.save_restored(&key, Lane::Bulk, Value::Chunks { bytes, spans })?;
+                        let value = Value::Chunks { bytes, spans };
+                        self.mutate(&key, Lane::Bulk, value, Lost::Dismiss)?;
                     }
                 }
                 Page::First { .. } | Page::Last => {}

@@ -315,12 +315,20 @@ fn a_backup_that_just_does_not_fit_leaves_alone_a_draft_that_has_lost_its_folder
 }
 
 #[test]
-fn a_backup_fills_a_draft_that_has_lost_the_saves_of_many_sittings() {
-    restore_into_the_least_quota(40);
+fn a_draft_that_has_lost_the_saves_of_many_sittings_is_told_to_begin_afresh() {
+    let (mut world, file, journal) = with_a_draft_that_has_lost(40);
+    let restored = restore(&mut world, &key(1), &file);
+    assert!(matches!(restored, Err(Error::Refused(why)) if why.contains("abandon")));
+    assert_eq!(world.own(NEW), Some(journal), "the draft is gone");
+    world.call(NEW, Node::abandon_identity).unwrap();
+    restore(&mut world, &key(1), &file).unwrap();
+    let saved = values(&mut world, OWNER);
+    assert!(values(&mut world, NEW) == saved);
+    saved.keys().for_each(|key| _ = world.call(NEW, |it| it.put(key, b"later")).unwrap());
 }
 
-/// Raises the quota byte by byte, for a draft that has lost its folder after saving in `sittings`, if any.
-fn restore_into_the_least_quota(sittings: u8) {
+/// A backup, and another phone's draft that has lost its folder after saving those keys in `sittings`, if any.
+fn with_a_draft_that_has_lost(sittings: u8) -> (World, Vec<u8>, JournalId) {
     let mut world = draft();
     let (file, saved) = (back_up(&mut world), values(&mut world, OWNER));
     let journal = world.call(NEW, Node::create_identity).unwrap();
@@ -329,6 +337,13 @@ fn restore_into_the_least_quota(sittings: u8) {
         (sitting + 1 == sittings).then(|| world.peers[NEW].disk.wipe());
         world.restart(NEW);
     }
+    (world, file, journal)
+}
+
+/// Raises the quota byte by byte.
+fn restore_into_the_least_quota(sittings: u8) {
+    let (mut world, file, journal) = with_a_draft_that_has_lost(sittings);
+    let saved = values(&mut world, OWNER);
     let value_bytes = saved.values().flatten().count() as u64;
     let fits = (value_bytes..).find(|quota| {
         world.set_quota(&[NEW], *quota);

@@ -49,7 +49,7 @@ impl Net {
         channel.may_have_more = false;
         for message in messages {
             if proves_stale(env, journal, message)? {
-                return env.lose_all_seats();
+                return env.heed_proof(journal.id);
             }
         }
         Ok(())

@@ -167,7 +167,7 @@ impl Net {
             }
         }
         if taken.proves_stale {
-            env.lose_all_seats()?;
+            env.heed_proof(id)?;
         }
         if taken.has_stored_facts {
             self.drop_held_lacking(env, journal)?;

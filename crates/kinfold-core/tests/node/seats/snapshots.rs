@@ -84,6 +84,19 @@ fn a_forgotten_receipt_for_one_ward_costs_every_seat() {
 }
 
 #[test]
+fn it_spares_a_draft_which_nobody_could_seat_again() {
+    let mut world = with_a_note();
+    let snapshot = world.peers[2].disk.snapshot();
+    world.put(OWNER, "note", b"new");
+    world.wake(&[OWNER, 2]);
+    put_disk_back(&mut world, 2, &snapshot);
+    world.call(2, Node::create_identity).unwrap();
+    world.wake(&[2]);
+    assert_eq!(world.status(2).phase, Phase::SeatLost);
+    world.call(2, |node| node.put(&"note".into(), b"mine")).unwrap();
+}
+
+#[test]
 fn a_forgotten_save_of_its_own_costs_a_phone_its_seats_for_others() {
     let mut world = with_a_note();
     let ward = found_another(&mut world, OTHER_OWNER, [OWNER, 3, 4, 5, 6]);

@@ -91,20 +91,20 @@ impl Owner<'_> {
         self.place_write(journal, (key, Writing::Put), Lane::Bulk, own).map(drop)
     }
 
-    /// How a restored value of `key` treats this phone's lost saves, and what it then lists. With too many to tell
-    /// apart it keeps them, as a conditional save does, since a draft has no other way out.
+    /// The lost saves of this phone's that a restored value of `key` lists.
     pub(in crate::node) fn restored_list(
         &mut self,
         journal: &Journal,
         key: &Key,
-    ) -> Result<(Lost, Option<Dismissed>)> {
+    ) -> Result<Option<Dismissed>> {
         let device = self.writer(journal)?;
         let log = self.own_log(journal, &device, Lane::Main)?;
-        let mut list = |own| Ok((own, self.dismissed(journal, key, log, &[], own)?));
-        match list(Lost::Dismiss) {
-            Err(Error::Refused(_)) => list(Lost::Keep),
-            listed => listed,
-        }
+        self.dismissed(journal, key, log, &[], Lost::Dismiss).map_err(|error| match error {
+            Error::Refused(_) => Error::Refused(
+                "this draft has lost too many saves with its data folder: abandon it, and restore again".into(),
+            ),
+            error => error,
+        })
     }
 
     /// The list for `stretches` of current seats. Such a seat's snapshot can still have a save
