@@ -527,3 +527,50 @@ fn a_deleted_film_is_freed_though_it_lists_an_orphan() {
     assert!(world.status(GUARDIANS[0]).bytes < 10_000);
     assert!(recovered(&mut world).is_empty());
 }
+
+/// The tablet's note has replaced its film, which nobody else has, and the second device has deleted that note and
+/// a pending draft. The tablet is then removed, its film arrives as an orphan, and a compaction drops what it can.
+/// Returns what a recovery shows.
+fn after_a_replaced_film_has_come_as_an_orphan(has_note_settled: bool) -> Vec<Vec<u8>> {
+    let mut world = with_three_devices();
+    set_metered(&mut world, TABLET, true);
+    let film = world.put(TABLET, "note", &bytes(1, 100_000));
+    let note = world.put(TABLET, "note", b"note");
+    if has_note_settled {
+        world.only(&ALL);
+        world.only(&[]);
+    }
+    let draft = world.put(TABLET, "note", b"draft");
+    world.only(&[TABLET, SECOND]);
+    assert_eq!(world.acked(SECOND, note), has_note_settled);
+    assert!(!world.acked(SECOND, draft) && !world.fact_ids(SECOND).contains(&film.fact));
+    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    world.only(&ALL);
+    assert!(world.acked(SECOND, draft));
+    let [awake @ .., sleeper] = GUARDIANS;
+    world.only(&[&[OWNER][..], &awake].concat());
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    world.run_for(60_000);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    set_metered(&mut world, TABLET, false);
+    world.only(&[TABLET, sleeper]);
+    reconnect(&mut world);
+    assert!(world.fact_ids(sleeper).contains(&film.fact) && !world.acked(OWNER, film));
+    assert!(latest(&mut world, OWNER).is_empty());
+    compact_as_asked(&mut world);
+    assert!(recovered(&mut world).is_empty());
+    assert!(world.fact_ids(NEW).contains(&film.fact));
+    latest(&mut world, NEW)
+}
+
+#[test]
+fn a_delete_repeats_the_list_of_a_settled_write_that_a_pending_one_follows() {
+    assert!(after_a_replaced_film_has_come_as_an_orphan(true).is_empty(), "the film is back");
+}
+
+#[test]
+#[should_panic(expected = "the film is back")]
+fn known_issue_an_orphan_stays_replaced_though_a_compaction_drops_the_only_write_that_ends_it() {
+    assert!(after_a_replaced_film_has_come_as_an_orphan(false).is_empty(), "the film is back");
+}

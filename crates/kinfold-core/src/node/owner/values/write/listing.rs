@@ -130,7 +130,7 @@ impl Owner<'_> {
         let (firm, pending): (Vec<_>, Vec<_>) =
             held.iter().partition(|it| is_safe(journal, log, it.place));
         // Readers look only at the last write of each log, and a compaction drops the other ancestors.
-        let mut ancestors = Vec::from_iter(beside.newest.iter().filter(|it| below.has(it.place)));
+        let mut ancestors = Vec::from_iter(&beside.ancestors);
         ancestors.sort_by_key(|it| it.head(journal).log != log);
         let mut hints = Vec::new();
         for by in pending {

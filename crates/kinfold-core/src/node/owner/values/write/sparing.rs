@@ -27,8 +27,8 @@ pub(super) struct Beside<'a> {
     deletes: Vec<Write>,
     /// What those spare, as far as it does not show.
     spares: Vec<Spare>,
-    /// The key's last write in each branch of `below`, if there are any such deletes.
-    ancestors: Vec<Write>,
+    /// The key's last write in each branch of `below`.
+    pub ancestors: Vec<Write>,
 }
 
 impl Beside<'_> {
@@ -46,7 +46,7 @@ impl Owner<'_> {
         newest: &'a [Write],
         below: &'a Cut,
     ) -> Result<Beside<'a>> {
-        let (mut deletes, mut ancestors) = (Vec::new(), Vec::new());
+        let mut deletes = Vec::new();
         let apart = Vec::from_iter(newest.iter().filter(|it| !below.has(it.place)).cloned());
         for last in self.last_writes(journal, key, apart, Scope::Latest)?.0 {
             let place = last.place;
@@ -66,9 +66,7 @@ impl Owner<'_> {
             spares
                 .retain(|spare| shown.iter().chain(&orphans).all(|it| it.fact != spare.value.fact));
         }
-        if !deletes.is_empty() {
-            ancestors = self.last_within(journal, key, newest, below)?;
-        }
+        let ancestors = self.last_within(journal, key, newest, below)?;
         Ok(Beside { key, newest, below, deletes, spares, ancestors })
     }
 
