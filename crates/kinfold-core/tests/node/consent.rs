@@ -200,6 +200,21 @@ fn two_devices_that_are_left_after_a_removal_do_not_end_the_waits_from_before_it
 }
 
 #[test]
+fn a_wait_starts_again_if_a_third_device_gets_a_new_seat_during_it() {
+    let third = SPARE[0];
+    let (mut world, phones) = (founded(&[SECOND, third]), [OWNER, SECOND, third, 2, 3, 4, 5, 6]);
+    overwrite(&mut world, 10, &phones);
+    pass_days(&mut world, 60, &phones);
+    add_device(&mut world, third);
+    for (days, is_kept) in [(0, true), (8, true), (89, true), (10, false)] {
+        [days, 0].into_iter().for_each(|days| pass_days(&mut world, days, &phones));
+        use_apps(&mut world, &phones);
+        assert_eq!(has_photo(&mut world), is_kept, "after {days} more days");
+        assert!(second_questions(&mut world, 2).is_empty());
+    }
+}
+
+#[test]
 fn a_cancel_or_removal_that_is_never_committed_withholds_its_devices_consent() {
     for cancels in [true, false] {
         let mut world = founded(&[SECOND]);

@@ -2,6 +2,7 @@
 
 use super::release::Due;
 use super::survey::Survey;
+use crate::consent::Case;
 use crate::journal::{Check, Fill, Journal, Opposition, Poll, Shares, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::env::calm::Dutiful;
@@ -134,6 +135,19 @@ impl Owner<'_> {
         !waiting.deletes && waiting.since > waiting.epoch && has_room
     }
 
+    /// Whether only a device's new seat keeps an unasked wait from getting consent. While the journal has room,
+    /// nobody would ask for its release, and no other compaction would name its values.
+    fn has_wait_in_vain(&mut self, journal: &Journal, first: u64) -> Result<bool> {
+        if journal.epoch.removal <= first || !journal.fill(&self.env.config.limits).is_roomy() {
+            return Ok(false);
+        }
+        let consents = journal.consents(&mut self.env.rows)?;
+        let waiting = journal.root.compactions.waiting.iter();
+        let mut cases = waiting.filter(|it| it.unasked).map(|it| consents.case(it));
+        let afresh = |case| Case { has_lost_device: false, ..case };
+        Ok(cases.any(|case| case.has_lost_device && afresh(case).may_get_consent()))
+    }
+
     /// What a device does about the waits while it is catching up.
     pub(in crate::node) fn object_while_behind(
         &mut self,
@@ -167,6 +181,7 @@ impl Owner<'_> {
             _ => is_stuck && self.env.steady_s() >= it.until_s.saturating_add(CHECK_PATIENCE_S),
         };
         Ok(journal.root.compactions.waiting.iter().any(is_unwanted)
+            || self.has_wait_in_vain(journal, first)?
             || journal.removal_of_objector(&mut self.env.rows, first)?.is_some())
     }
 
