@@ -140,7 +140,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         trial.world.disk(host).set_fault(None);
         trial.world.disk(host).set_full(false);
     }
-    trial.world.set_relays(state, None);
+    trial.set_relays(state, None);
     hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
     phones(trial).into_iter().for_each(|phone| trial.world.set_metered(phone, false));
     trial.check()?;
@@ -194,7 +194,7 @@ fn rot_all(trial: &mut Trial<'_>) {
         }
     }
     trial.record("rot_all", 0, format_args!(""));
-    trial.world.set_relays(RelayState::Wipe, None);
+    trial.set_relays(RelayState::Wipe, None);
 }
 
 fn lose_devices(trial: &mut Trial<'_>) {

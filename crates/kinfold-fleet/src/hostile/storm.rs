@@ -416,7 +416,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
             let state = trial.dice.pick(&[RelayState::Down, RelayState::Up, RelayState::Wipe]);
             let index = on.then_some(0);
             trial.record("relays", host, format_args!("{state:?} {index:?}"));
-            trial.world.set_relays(state, index);
+            trial.set_relays(state, index);
         }
         Move::Rot if trial.permit(host, Harm::Rotten) => {
             let pick = trial.dice.any();
