@@ -8,6 +8,7 @@ mod returning;
 mod second_copies;
 mod seeded;
 mod snapshots;
+mod successors;
 mod twice;
 
 use std::collections::BTreeSet;
