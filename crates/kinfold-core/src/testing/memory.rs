@@ -191,9 +191,14 @@ impl Snapshot {
         MemoryDisk(Arc::new(Mutex::new(Disk { now: self.clone(), ..Disk::default() })))
     }
 
+    /// Whether reading some row fails.
+    pub fn has_rot(&self) -> bool {
+        self.rows.values().any(|cell| cell.rotten)
+    }
+
     /// The rows as they were written, with any rot undone.
     pub fn without_rot(mut self) -> Self {
-        if self.rows.values().any(|cell| cell.rotten) {
+        if self.has_rot() {
             Arc::make_mut(&mut self.rows).values_mut().for_each(|cell| cell.rotten = false);
         }
         self

@@ -9,7 +9,7 @@
 //! | Ends an answer with a digest | That covers all that was confirmed or shown before the question came |
 //!
 //! If a disk has lost its copy of something, an answer may lack that while it admits a `Lost` gap, once a phone has said
-//! `Filled`, or if no copy is left.
+//! `Filled`, or if no copy is left. If rot has emptied the mailbox since the question came, the answer must admit that gap.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -261,6 +261,9 @@ impl Audit {
         };
         // A forwarded answer can outlive the disk that it came from, which then shows nothing of it.
         if synced.is_none() && holder != relay && copies.has_lost_since(holder, asked) {
+            return Ok(());
+        }
+        if admits_loss && copies.has_salvaged_since(holder, asked) {
             return Ok(());
         }
         let is_owed = |(id, item): &(ItemId, &copies::Item)| {

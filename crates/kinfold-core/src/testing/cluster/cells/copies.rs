@@ -77,6 +77,9 @@ struct Seen {
     has_started: bool,
     /// When it was last found to have lost anything.
     lost: Option<Tick>,
+    /// Whether its mailbox had a rotten row when it was last read, and when it was last found to be rid of those.
+    has_rot: bool,
+    salvaged: Option<Tick>,
     /// As it was last read.
     mailbox: Mailbox,
 }
@@ -144,7 +147,11 @@ impl Copies {
             return;
         }
         seen.has_started |= has_started;
-        let rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id))).without_rot();
+        let rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id)));
+        if std::mem::replace(&mut seen.has_rot, rows.has_rot()) && !seen.has_rot {
+            seen.salvaged = Some(now);
+        }
+        let rows = rows.without_rot();
         let journal = open(&rows, self.id).map_or(Journal::empty(self.id), |it| it.0);
         let (digest, counts) = (journal.digest(), [journal.root.chain, journal.fact_count()]);
         let mailbox = &mut seen.mailbox;
@@ -184,6 +191,12 @@ impl Copies {
     /// Whether a relay's disk has lost anything at or after `tick`.
     pub fn has_lost_since(&self, host: HostId, tick: Tick) -> bool {
         self.seen.get(&host).is_some_and(|seen| seen.lost >= Some(tick))
+    }
+
+    /// Whether a relay has salvaged its mailbox at or after `tick`. That empties it, but no sync shows a loss if twins
+    /// refill it before the next.
+    pub fn has_salvaged_since(&self, host: HostId, tick: Tick) -> bool {
+        self.seen.get(&host).is_some_and(|seen| seen.salvaged >= Some(tick))
     }
 
     /// What a relay has synced.

@@ -95,3 +95,22 @@ fn a_receipt_that_is_passed_over_for_want_of_its_facts_is_not_held() {
     }
     assert!(sites.copies.is_safe(item) && !sites.copies.items[item].was_refused);
 }
+
+#[test]
+fn a_salvage_is_seen_though_its_mailbox_is_whole_again_at_the_next_sync() {
+    let mut sites = Sites::new();
+    let facts = sites.facts(3);
+    let item = sites.copies.note(&facts);
+    (0..SITES).for_each(|site| _ = sites.sync(site, &[&facts]));
+    let sound = sites.disks[0].snapshot();
+    for site in [0, 1] {
+        sites.disks[site].rot(0).unwrap();
+        sites.copies.follow(site, false, 2);
+    }
+    sites.disks[0].restore_blocks(&sound);
+    (0..SITES).for_each(|site| sites.copies.follow(site, false, 3));
+
+    let since = |tick| [0, 1, 2].map(|site| sites.copies.has_salvaged_since(site, tick));
+    assert_eq!([3, 4].map(since), [[true, false, false], [false; 3]]);
+    assert_eq!(sites.copies.items[item].lost, None);
+}

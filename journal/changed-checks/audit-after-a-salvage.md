@@ -1,0 +1,18 @@
+# The audit of cells after a salvage
+
+One hostile seed failed the audit though no relay had done wrong. [Its trace](../bugs/audit-misses-a-salvage-between-syncs.md) gives the cause.
+
+**Was.** An answer that admits a `Lost` gap may lack an item only if some disk was seen without it between two syncs.
+
+**Is.** It may also lack items if all of this holds:
+
+- The answer admits a `Lost` gap.
+- The audit saw a rotten row of this very mailbox on the disk of the relay that answers.
+- It found that rot gone at or after the time when the question came.
+
+That is looser by one case. A salvage empties the mailbox, so the earlier rule excused the same answer whenever a sync fell between the salvage and the refill.
+An answer that admits no gap is checked as before, and so is one to a later question, or from another relay. Unlike a loss, a salvage is not excused by a phone's `Filled`.
+
+If rot comes and goes between two of the audit's reads of a disk, it still fails such an answer.
+
+The planted bugs were not run again, and nobody else has read this change yet.
