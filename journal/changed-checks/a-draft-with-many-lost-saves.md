@@ -2,3 +2,5 @@
 
 `a_backup_fills_a_draft_that_has_lost_the_saves_of_many_sittings` demanded a restore that [left the draft unable to save](../bugs/restore-that-does-not-fit-abandons-draft.md). It was never released.
 Its replacement demands a refusal that names the way out and keeps the draft, and then a restored draft that takes every save.
+
+`only_what_a_peer_brings_under_the_seats_own_key_costs_another_journals_seat` used a draft as its other journal, and [a draft is now spared](../bugs/known-snapshot-keeps-other-wards-seats.md). It uses a second ward, with the same demands.

@@ -126,6 +126,7 @@ mod tests {
     fn only_what_a_peer_brings_under_the_seats_own_key_costs_another_journals_seat() {
         let ward = SigningSecret::generate(&mut Rng::new([2; 32]));
         let seat = SigningSecret::generate(&mut Rng::new([3; 32]));
+        let another = SigningSecret::generate(&mut Rng::new([4; 32]));
         for (signer, foreign, spreads) in
             [(&ward, true, false), (&seat, false, false), (&seat, true, true)]
         {
@@ -139,15 +140,17 @@ mod tests {
                 false,
             );
             let (mut node, author) = (node.unwrap(), SeatKey(seat.public()));
-            let (own, held) = (node.create_identity().unwrap(), JournalId::of(author));
-            let mut record = Record::new(Role::Guardian);
-            record.add_seat(author);
-            node.add_record(held, record).unwrap();
+            let [held, other] = [author, SeatKey(another.public())].map(|seat| {
+                let mut record = Record::new(Role::Guardian);
+                record.add_seat(seat);
+                node.add_record(JournalId::of(seat), record).unwrap();
+                JournalId::of(seat)
+            });
             let news =
                 News::Statement(Statement::new(author, 0, 9, Body::SeatLost).sign(held, signer));
             node.with(held, |node, journal| node.env.report(journal, &news, foreign)).unwrap();
             let is_lost = |id| node.env.vault.record(id).unwrap().seats.is_empty();
-            assert_eq!([held, own].map(is_lost), [true, spreads]);
+            assert_eq!([held, other].map(is_lost), [true, spreads]);
         }
     }
 }

@@ -983,6 +983,19 @@ fn an_orphaned_new_name_is_free_once_either_name_is_decided_or_all_devices_have_
     world.put(SECOND, "new", b"note");
 }
 
+#[test]
+fn a_batch_reads_no_history_of_its_own_keys_to_look_for_moves() {
+    let batch = |serial: u8| Vec::from_iter((0..8).map(|it| put(&it.to_string(), &[it, serial])));
+    let [unguarded, guarded] = [family(), mixed_family()].map(|mut world| {
+        (0..200).for_each(|it| _ = world.call(OWNER, |node| node.apply(&batch(it), &[])).unwrap());
+        let world = leave_orphans(world, b"will", &[batch(254)]);
+        crate::counting::bytes_read(&world, SECOND, |node| {
+            _ = node.apply(&batch(255), &[]).unwrap()
+        })
+    });
+    assert!(guarded <= 3 * unguarded, "{guarded} bytes, against {unguarded}");
+}
+
 /// The second device discards a rename's new name. It has missed the owner's delete of the old one.
 fn assert_discard_undoes_no_delete(family: World) {
     let mut world = leave_orphans(family, b"will", &[will_renamed().into()]);

@@ -18,6 +18,7 @@ mod changes;
 mod consent;
 mod convergence;
 mod copies;
+mod counting;
 mod deletion;
 mod disks;
 mod drafts;

@@ -50,7 +50,7 @@ impl Owner<'_> {
         }
         let mut has_last_name = false;
         for put in puts {
-            for name in self.old_names(journal, put)? {
+            for name in self.old_names(journal, put, &[])? {
                 if !name.is_vacated {
                     return Ok(false);
                 }

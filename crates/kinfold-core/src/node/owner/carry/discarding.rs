@@ -33,7 +33,7 @@ impl Owner<'_> {
         let (value, mut lane) = (only_value(journal, &current)?, Lane::Main);
         let mut exposed = Vec::new();
         let (names, has_last_name) = match self.may_settle(journal, &orphans)? {
-            true => self.old_names_behind(journal, (key, &orphans), &[key])?,
+            true => self.old_names_behind(journal, (key, &orphans), &[key], |_, _| false)?,
             false => Default::default(),
         };
         if has_last_name {
@@ -79,13 +79,12 @@ impl Owner<'_> {
         }
         self.seal(journal)?;
         let orphans = self.split_orphans(journal, key)?.1;
-        for name in self.old_names_behind(journal, (key, &orphans), keys)?.0 {
-            let (current, orphans) = self.split_orphans(journal, &name)?;
-            if current.iter().any(|it| it.bytes.is_some()) && may_end(&orphans, &current) {
-                return Ok(Some(name));
-            }
-        }
-        Ok(None)
+        let mut exposed = None;
+        self.old_names_behind(journal, (key, &orphans), keys, |name, current| {
+            exposed = current.iter().any(|it| it.bytes.is_some()).then(|| name.clone());
+            exposed.is_some()
+        })?;
+        Ok(exposed)
     }
 
     /// Whether an edit may settle any of the `orphans`, or their own phone, or the completion of a batch.
@@ -123,23 +122,28 @@ impl Owner<'_> {
 
     /// The keys from which values have moved to the `orphans` of `key` or to the puts before them, also by way of others.
     /// It passes over those that are `written` too, and stops at one that an earlier discard has saved again.
-    /// Also says whether any of those values has lost its old name already.
+    /// Also says whether any of those values has lost its old name already. It ends at the first name that `is_enough`,
+    /// which is asked of each whose current writes its orphans may end.
     fn old_names_behind(
         &mut self,
         journal: &Journal,
         (key, orphans): (&Key, &[Orphan]),
         written: &[&Key],
+        mut is_enough: impl FnMut(&Key, &[Write]) -> bool,
     ) -> Result<(BTreeSet<Key>, bool)> {
         let last = orphans.iter().filter_map(|it| Some((it.save, it.bytes?)));
         let mut puts = Vec::from_iter(last);
         puts.extend(self.puts_before(journal, key, orphans)?);
         let (mut names, mut has_last_name) = (BTreeSet::new(), false);
         while let Some(put) = puts.pop() {
-            for OldName { key: name, is_vacated } in self.old_names(journal, put)? {
+            for OldName { key: name, is_vacated } in self.old_names(journal, put, written)? {
                 has_last_name |= is_vacated;
-                if !is_vacated && !written.contains(&&name) && names.insert(name.clone()) {
+                if !is_vacated && names.insert(name.clone()) {
                     let (current, orphans) = self.split_orphans(journal, &name)?;
                     if may_end(&orphans, &current) {
+                        if is_enough(&name, &current) {
+                            return Ok((names, has_last_name));
+                        }
                         puts.extend(self.puts_before(journal, &name, &orphans)?);
                     }
                 }
@@ -170,17 +174,21 @@ impl Owner<'_> {
     }
 
     /// The other keys in the batch of `put` that have had its value, which is of that length. Only the contents tell,
-    /// since the first release with batches did not say which puts vacate.
+    /// since the first release with batches did not say which puts vacate. Of the `written` keys it gives only vacated ones.
     pub(super) fn old_names(
         &mut self,
         journal: &Journal,
         (put, bytes): (Head, u64),
+        written: &[&Key],
     ) -> Result<Vec<OldName>> {
         let Some(last) = self.batch_of(journal, &put)? else { return Ok(Vec::new()) };
         let (live, mut names) = (self.live(journal)?, Vec::new());
         for member in self.members(journal, &last)?.into_iter().filter(|it| it.save != put) {
             let place = journal.find(&mut self.env.rows, &member.save)?;
             let is_vacated = place.is_some_and(|it| live.has(it));
+            if !is_vacated && written.contains(&&member.key) {
+                continue;
+            }
             let (newest, mut values) = (self.newest(journal, &member.key)?, Vec::new());
             self.visit_history(journal, &member.key, newest, |it| {
                 let head = it.head(journal);
