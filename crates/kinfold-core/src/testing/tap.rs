@@ -210,6 +210,19 @@ pub fn spoil_shelved_key_shares(frame: &mut [u8]) {
     }
 }
 
+/// Makes each [`Message::Identity`] a hint of an unknown kind, which its receiver skips.
+pub fn hide_identities(frame: &mut [u8]) {
+    const UNKNOWN_KIND: u8 = 127;
+    let messages = Header::split(frame).map(|(_, messages)| messages).unwrap_or_default();
+    for message in messages.iter().filter(|it| matches!(it, Message::Identity(_))) {
+        let mut bytes = Vec::new();
+        message.write(&mut bytes);
+        if let Some(at) = frame.windows(bytes.len()).position(|it| it == bytes) {
+            frame[at + 1] = UNKNOWN_KIND;
+        }
+    }
+}
+
 /// A frame's messages on one line, without their contents.
 pub fn describe(frame: &[u8]) -> String {
     let describe = |message| match message {

@@ -65,6 +65,16 @@ fn guardians_of_another_genesis_acknowledge_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "their receipts have crossed")]
+fn known_issue_guardians_of_another_genesis_acknowledge_nothing_through_earlier_relays() {
+    let mut world = split();
+    world.relays_skip_identities = true;
+    let save = world.put(SECOND, "note", b"precious");
+    (0..2).for_each(|_| world.wake(&[SECOND, FIRST[0], LATER[0], LATER[1], SECOND]));
+    assert!(!world.acked(SECOND, save), "their receipts have crossed");
+}
+
+#[test]
 fn what_a_phone_sends_ahead_of_the_first_answer_does_not_cross() {
     let mut world = split();
     let early = world.put(OWNER, "early", b"second");

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use itertools::iproduct;
 use kinfold_core::cluster::{Compared, MemoryBucket, SiteHealth};
 use kinfold_core::layout::{Goal, Partition, Stage};
 use kinfold_core::*;
@@ -202,6 +203,43 @@ fn known_issue_partitions_leave_a_cell_of_which_two_relays_have_restarted_on_ful
     it.move_to(it.to);
     it.world.run_for(60_000);
     assert_eq!(it.world.command_outcome(), Some(&Ok(())), "the move waits");
+}
+
+/// One former relay is lost between the handover and the arrival, and another may restart. Is a save then acknowledged?
+fn serves_without_a_former_relay(another_restarts: bool) -> bool {
+    let mut it = Service::new();
+    let [formers, news] = [it.from, it.to].map(|cell| [0, 1, 2].map(|site| it.relay(cell, site)));
+    let part_cells = |it: &mut Service, are_parted| {
+        iproduct!(formers, news)
+            .for_each(|(former, new)| it.world.set_parted(former, new, are_parted))
+    };
+    let has_handover = |it: &Service, relay| it.stage_on(relay) == Some(Stage::HandedOver);
+    it.world.only(&[]);
+    it.move_to(it.to);
+    it.run_until(|it| (PHONES..PHONES + 6).any(|relay| has_handover(it, relay)));
+    part_cells(&mut it, true);
+    it.run_until(|it| (PHONES..PHONES + 6).all(|relay| has_handover(it, relay)));
+    it.world.set_online(formers[0], false);
+    another_restarts.then(|| it.world.restart(formers[1]));
+    part_cells(&mut it, false);
+    let save = it.world.put(OWNER, "note", b"one");
+    it.world.only(&ROSTER);
+    it.world.run_for(120_000);
+    let serves = it.world.acked(OWNER, save);
+    it.world.set_online(formers[0], true);
+    it.finish();
+    serves
+}
+
+#[test]
+fn partitions_arrive_though_a_former_relay_is_lost_amid_the_handover() {
+    assert!(serves_without_a_former_relay(false));
+}
+
+#[test]
+#[should_panic(expected = "the partitions wait")]
+fn known_issue_partitions_arrive_though_a_former_relay_is_lost_and_another_restarts() {
+    assert!(serves_without_a_former_relay(true), "the partitions wait");
 }
 
 #[test]

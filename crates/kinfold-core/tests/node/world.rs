@@ -28,6 +28,8 @@ pub struct World {
     pub cut_after: Option<usize>,
     /// Whether devices get older key shares only after the facts, as from peers of 0.8.0.
     pub delays_keys: bool,
+    /// Whether relays neither name nor read an identity, as before 0.10.0.
+    pub relays_skip_identities: bool,
     /// A relay that ends no answer with a large fact. From that on, the link carries only its frames' headers.
     pub trickler: Option<usize>,
     trickling: BTreeMap<LinkId, usize>,
@@ -169,6 +171,7 @@ impl World {
             trickler,
             trickling,
             delays_keys,
+            relays_skip_identities: false,
             held,
             released,
         }
@@ -343,6 +346,9 @@ impl World {
             tap::spoil_shelved_key_shares(&mut frame);
         }
         let Some(from) = self.peer(to, link) else { return };
+        if self.relays_skip_identities && from.max(to) >= PHONES {
+            tap::hide_identities(&mut frame);
+        }
         if let Some((_, held)) = self.held.as_mut().filter(|(sender, _)| *sender == from) {
             return held.push((to, Arrival::Frame(link, frame)));
         }

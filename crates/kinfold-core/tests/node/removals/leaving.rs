@@ -186,6 +186,19 @@ fn a_device_that_a_sleeper_has_cut_off_is_told_and_gets_all_back_by_removing_tha
     }
 }
 
+/// R11 demands this wait, since nobody can tell which of the two is stolen.
+#[test]
+#[should_panic(expected = "it waits for the sleeper")]
+fn known_issue_a_device_gets_facts_while_its_remover_sleeps() {
+    let mut world = cut_off_by_a_sleeper(World::new(2));
+    world.only(&ROSTER[1..]);
+    world.pass_a_week();
+    world.run_for(60_000);
+    assert_eq!(world.status(SECOND).epoch, Some(1));
+    assert_eq!(world.fact_ids(NEAR), world.fact_ids(OWNER));
+    assert!(has_read(&mut world, b"new"), "it waits for the sleeper");
+}
+
 #[test]
 fn so_does_one_that_has_lost_its_data_folder() {
     for mut world in [World::new(2), cells::founded()] {

@@ -84,6 +84,30 @@ fn a_forgotten_receipt_for_one_ward_costs_every_seat() {
 }
 
 #[test]
+#[should_panic(expected = "the snapshot's receipt has counted")]
+fn known_issue_a_snapshot_signs_for_no_ward_before_anothers_proof_comes() {
+    let mut world = with_a_note();
+    let other = found_another(&mut world, OTHER_OWNER, GUARDIANS);
+    let snapshot = world.peers[2].disk.snapshot();
+    world.set_online(PHONES, false);
+    world.put(OWNER, "note", b"new");
+    world.wake(&[OWNER, 2]);
+    put_disk_back(&mut world, 2, &snapshot);
+    // The only mailbox with the forgotten receipt is away.
+    world.set_online(PHONES + 1, false);
+    world.set_online(PHONES, true);
+    let save = world.put(OTHER_OWNER, "note", b"his");
+    world.wake(&[OTHER_OWNER, 3, 4, OTHER_OWNER]);
+    assert!(!world.acked(OTHER_OWNER, save));
+    world.wake(&[2, OTHER_OWNER]);
+    let has_counted = world.acked(OTHER_OWNER, save);
+    world.set_online(PHONES + 1, true);
+    world.wake(&[2]);
+    assert_eq!(phase_in(&mut world, 2, other), Phase::SeatLost);
+    assert!(!has_counted, "the snapshot's receipt has counted");
+}
+
+#[test]
 fn it_spares_a_draft_which_nobody_could_seat_again() {
     let mut world = with_a_note();
     let snapshot = world.peers[2].disk.snapshot();

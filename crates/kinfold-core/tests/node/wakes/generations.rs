@@ -205,6 +205,59 @@ fn so_does_one_that_was_killed_after_its_upload() {
     });
 }
 
+/// A guardian gives the mailbox a save that it has from the device itself. After `then`, the relay is resumed without it.
+fn after_a_guardians_gift(then: impl FnOnce(&mut World)) -> World {
+    let mut world = World::new(1);
+    let opened = world.time(RELAY);
+    world.reopen_as_at(RELAY, opened);
+    assert_eq!(sync(&mut world, 2), []);
+    world.only(&[]);
+    let disk = world.peers[RELAY].disk.snapshot();
+    world.set_online(RELAY, false);
+    let save = world.put(SECOND, "other", b"pending");
+    world.only(&[SECOND, 2]);
+    world.run_for(30_000);
+    world.only(&[]);
+    world.set_online(RELAY, true);
+    assert_eq!(sync(&mut world, 2), []);
+    assert!(world.fact_ids(RELAY).contains(&save.fact));
+    then(&mut world);
+    world.only(&[]);
+    world.peers[RELAY].disk.restore_data(&disk);
+    world.reopen_as_at(RELAY, opened);
+    for byte in 0..9 {
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert!(!world.fact_ids(RELAY).contains(&save.fact));
+    world
+}
+
+#[test]
+fn so_does_a_guardian_that_has_run_since_it_gave_the_facts() {
+    assert_eq!(sync(&mut after_a_guardians_gift(|_| {}), 2), LOST);
+}
+
+#[test]
+#[should_panic(expected = "it goes unnoticed\n  left: []")]
+fn known_issue_a_guardian_that_was_killed_notices_the_loss_of_what_it_gave() {
+    let mut world = after_a_guardians_gift(|world| {
+        world.kill(2);
+        world.restart(2);
+    });
+    assert_eq!(sync(&mut world, 2), LOST, "it goes unnoticed");
+}
+
+#[test]
+#[should_panic(expected = "it goes unnoticed\n  left: []")]
+fn known_issue_a_guardian_that_was_closed_notices_the_loss_of_what_it_gave() {
+    let mut world = after_a_guardians_gift(|world| {
+        world.peers[2].node.take().unwrap().close().unwrap();
+        world.restart(2);
+    });
+    assert_eq!(sync(&mut world, 2), LOST, "it goes unnoticed");
+}
+
 #[test]
 fn a_phone_notices_a_whole_cell_that_is_put_back_unannounced() {
     for is_put_back in [false, true] {

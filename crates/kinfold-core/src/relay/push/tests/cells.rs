@@ -67,6 +67,10 @@ impl Cells {
     }
 
     fn start(&mut self, relay: usize) {
+        self.start_as(relay, true);
+    }
+
+    fn start_as(&mut self, relay: usize, sends_pushes: bool) {
         self.stop(relay);
         let (layout, post) = (self.layout.clone(), self.layout.relays()[relay].clone());
         let membership =
@@ -76,7 +80,9 @@ impl Cells {
             RelayNode::in_cell(store, Limits::relay(), membership, self.time(relay)).unwrap();
         let ways = PushWays { by_token: Some(Box::new(|_| Ok(()))), ..PushWays::default() };
         self.starts += 1;
-        node.mailboxes().wake_phones(Waking::new(PushBudget::default(), ways, self.starts));
+        if sends_pushes {
+            node.mailboxes().wake_phones(Waking::new(PushBudget::default(), ways, self.starts));
+        }
         node.forward(layout, post);
         self.nodes[relay] = Some(node);
         (0..6).for_each(|other| self.link(relay, other));
@@ -157,7 +163,7 @@ impl Cells {
                 is_busy |= self.step(relay, &mut |push| pushes.push((second, push)));
             }
             let due_ms = self.nodes.iter().flatten().flat_map(|node| {
-                [node.next_timer(), node.mailboxes().waking.get().unwrap().next_ms()]
+                [node.next_timer(), node.mailboxes().waking.get().and_then(|it| it.next_ms())]
             });
             let due_ms = due_ms.flatten().chain(self.frames.front().map(|it| it.0));
             let next_ms = if is_busy { 0 } else { due_ms.min().unwrap_or(u64::MAX) };
@@ -469,6 +475,24 @@ fn a_cell_is_removed_only_once_its_records_have_reached_their_new_cell() {
     cells.heal();
     cells.pushes(2);
     assert!(cells.has_record(0) && cells.lets_cell_1_go());
+}
+
+#[test]
+#[should_panic(expected = "the removal waits, and the new cell sends pushes: false")]
+fn known_issue_a_cell_with_records_is_removed_though_the_new_cell_sends_no_pushes() {
+    for sends_pushes in [true, false] {
+        let mut old = Cells::new();
+        old.register(0, 1);
+        let records = old.node(2).mailboxes().push_records(None, 9).unwrap();
+        let mut cells = Cells::new();
+        (0..3).for_each(|relay| cells.start_as(relay, sends_pushes));
+        cells.node(4).mailboxes().take_push_records(&records).unwrap();
+        cells.pushes(100);
+        assert!(
+            cells.lets_cell_1_go(),
+            "the removal waits, and the new cell sends pushes: {sends_pushes}"
+        );
+    }
 }
 
 #[test]
