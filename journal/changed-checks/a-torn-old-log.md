@@ -20,3 +20,6 @@ It gave [a wrong answer](../bugs/cut-old-log-passes-for-a-kill.md). The case is 
 | --- | --- | --- |
 | `a_record_that_a_kill_has_torn_is_no_loss_once_its_relay_has_gone_on` | No loss, unless a rotten record hides behind it. | `a_record_that_is_cut_short_is_a_loss_even_once_its_relay_has_gone_on` demands a loss for the same bytes. |
 | `a_record_that_was_never_written_is_no_loss_but_a_zeroed_sector_or_rot_is` | A record of zeros is no loss. | `zeros_or_rot_in_a_record_are_a_loss` demands a loss there too, and none for a sound log. |
+
+**Second reader** (a model): the two unit tests are stricter about a loss. The dropped check of rot behind a torn record is covered, since the torn record alone is now a loss.
+The suite is looser about availability: no passing test demands that a relay which was killed amid an upload can be imported. That follows the undone fix, and the known issues say so. The case tears two records where 33531462 tore one, and demands the same of the import.

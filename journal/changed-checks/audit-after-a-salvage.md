@@ -15,4 +15,9 @@ An answer that admits no gap is checked as before, and so is one to a later ques
 
 If rot comes and goes between two of the audit's reads of a disk, it still fails such an answer.
 
-The planted bugs were not run again, and nobody else has read this change yet.
+The planted bugs were not run again.
+
+**Second reader** (a model): looser, for a sound reason, and no exemption for one seed. The relay in the trace had admitted its gap, and an answer that admits none is checked as before.
+It is a little wider than its reason. `Copies::follow` takes any end of rot for a salvage, also when the rotten row was only overwritten, dropped by a compaction or put back. `check_answer` then excuses every item.
+So it no longer catches a relay that admits a `Lost` gap and leaves out what it still holds, if a rotten row of that mailbox goes while the question is open.
+The unit test ends its rot by putting the disk back, and never calls `check_answer`. Nothing pins that the answer must admit the gap.

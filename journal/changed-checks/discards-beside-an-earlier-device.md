@@ -7,3 +7,7 @@ Three tests in `ending.rs` have a discarded move settle through an edit in the m
 - `the_discard_of_a_new_name_settles_only_behind_the_large_value_under_the_old_one`
 
 The former set-up stands for an edit that arrives after its device has upgraded. A discard no longer guards against that. `known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted` keeps it.
+
+**Second reader** (a model): looser. The set-up of three passing tests was changed because the product gave up what they demanded, which the known issues admit.
+Nothing now catches a discard that leaves a value with neither name, when all devices have upgraded and an earlier edit arrives late. The expected failure keeps that set-up, but it deletes the new name and never discards it. The swap and the large value are not played in it.
+To mend it, add an expected failure that discards.

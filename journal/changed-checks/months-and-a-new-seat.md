@@ -19,3 +19,5 @@ To mend it, let only guardians that were seated during a wait say yes, only to a
 With this story, 7bd23392 passes that seed after three yeses. Today the seed draws another story, and none of the seeds 0 to 39 with cells has a mute leaver amid a wait.
 
 **Still looser.** Those yeses do not ask why the newcomer doubts, so beside a mute leaver they still cover a sound one that fails to clear the wait, and the third cause. A lost leaver counts even if it left before that wait. A story that has asked for its compaction still has everyone say yes.
+
+**Second reader** (a model), of the mending: stricter than 33531462. The same stories give yeses, but fewer guardians do, and to fewer questions. `needed_newcomers` tries every epoch, so the question's own waits are what narrow it. The demand that every replaced value goes is unchanged.

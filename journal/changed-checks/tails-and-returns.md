@@ -13,3 +13,5 @@ To mend it, state the refusal and its cures in the manual, and add a run in whic
 **Mended.** The case goes on to a second run, in which the desktop never wakes and is removed, and the tablet then gets its seat and its data. `guarantees.md` states the refusal and both cures.
 
 **Still looser.** Nothing demands that the tablet can come back while the desktop sleeps and keeps its seat. That is the fix's cost.
+
+**Second reader** (a model), of the mending: stricter than 33531462. The first run keeps its demands, and adds the older value and the exact list of devices. The second run is new.

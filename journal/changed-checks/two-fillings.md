@@ -24,3 +24,5 @@ It is not kept with a snapshot. A relay that starts gets back what its disk then
 With this check, 7bd23392 passes the seed that showed the need.
 
 **Still looser.** A duplicate or a leak during a twin's frame excuses itself, up to the cap. A relay that once had an excess can turn the 16 KiB of its last statement into allowance at each restart, up to that old excess. No planted bug shows either, and no test pins which cells count.
+
+**Second reader** (a model), of the mending: stricter than 33531462. The allowance is never more than the former sum, and neither rot nor another cell opens it. What is still looser is stated rightly. [More wipes](wiped-twins.md) open it now.
