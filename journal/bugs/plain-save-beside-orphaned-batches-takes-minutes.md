@@ -10,4 +10,7 @@
 
 **Test.** `a_batch_reads_no_history_of_its_own_keys_to_look_for_moves`.
 
-**Left.** A save of one key still reads those histories once, until the orphans are decided or all devices have upgraded.
+**Left: the tester's script still fails.** On a loaded machine its batch was not done after 20 s, and its put took 4.8 s. Each key still opens every orphaned batch to list its members, and a save of one key still reads their histories.
+The expected failure is `known_issue_a_batch_reads_an_orphaned_one_once_to_look_for_moves`. The next try is to list each batch once for a save.
+
+The guard also takes two settings that exchange equal values, such as `on` and `off`, for a swap. Only the contents tell a move, so it refuses a plain save of either. Both faults end once the orphans are decided or all devices have upgraded.

@@ -996,6 +996,17 @@ fn a_batch_reads_no_history_of_its_own_keys_to_look_for_moves() {
     assert!(guarded <= 3 * unguarded, "{guarded} bytes, against {unguarded}");
 }
 
+#[test]
+#[should_panic(expected = "each key reads the whole batch")]
+fn known_issue_a_batch_reads_an_orphaned_one_once_to_look_for_moves() {
+    let batch = |serial: u8| Vec::from_iter((0..200).map(|it| put(&it.to_string(), &[it, serial])));
+    let [unguarded, guarded] = [family(), mixed_family()].map(|family| {
+        let world = leave_orphans(family, b"will", &Vec::from_iter((0..8).map(batch)));
+        crate::counting::bytes_read(&world, SECOND, |node| _ = node.apply(&batch(9), &[]).unwrap())
+    });
+    assert!(guarded <= 3 * unguarded, "each key reads the whole batch: {guarded}, {unguarded}");
+}
+
 /// The second device discards a rename's new name. It has missed the owner's delete of the old one.
 fn assert_discard_undoes_no_delete(family: World) {
     let mut world = leave_orphans(family, b"will", &[will_renamed().into()]);
@@ -1036,14 +1047,27 @@ fn half_a_swap_is_not_completed_together_with_a_rename_whose_new_name_may_be_del
     assert_eq!(recovered(&mut world), ["will"]);
 }
 
-#[test]
-#[should_panic(expected = "the value has neither name")]
-fn known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted() {
+/// All devices have upgraded, and an edit from before that is on its way.
+fn assert_old_name_outlasts(end: fn(&mut World)) {
     let mut world = leave_orphans(family(), b"will", &[will_renamed().into()]);
-    world.call(SECOND, |node| node.delete(&"new".into())).unwrap();
+    end(&mut world);
     with_guardians(&mut world, &[OWNER, SECOND, LAPTOP]);
     assert_eq!(world.settled(OWNER, "index"), [b"edit"]);
     assert_eq!(recovered(&mut world), ["will"], "the value has neither name");
+}
+
+#[test]
+#[should_panic(expected = "the value has neither name")]
+fn known_issue_a_value_keeps_its_old_name_if_its_orphaned_new_name_is_deleted() {
+    assert_old_name_outlasts(|world| {
+        _ = world.call(SECOND, |it| it.delete(&"new".into())).unwrap()
+    });
+}
+
+#[test]
+#[should_panic(expected = "the value has neither name")]
+fn known_issue_so_it_does_if_that_name_is_discarded() {
+    assert_old_name_outlasts(|world| _ = decide(world, "new", Node::discard_orphan).unwrap());
 }
 
 #[test]
