@@ -29,3 +29,5 @@ The rule opens gaps and closes none, so it allows no step. A stolen device could
 - A loss of statements alone is left to the stamps. So is any loss in a mailbox that has once let go of facts for want of room.
 - If another member gives the facts back first without knowing, nobody notices.
 - Relays of 0.9.0 skip the message.
+
+**A guardian forgets even when it is closed cleanly.** Closing writes the heads only for the phone's own journal. Two expected failures show it.
