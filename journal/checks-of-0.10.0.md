@@ -1,6 +1,7 @@
 # The promises of 0.10.0, and their checks
 
 Someone who wrote none of the code listed what the requirements, the README and the manual promise. A row joins the sentences that one check judges.
+A model that wrote none of it either added the rows from 111 on, from the changelog and the manual. Not every small fix in the changelog has a row.
 One command records clients under load while phones, relays and sites fail, on cells and on separate relays, and gives each row a verdict:
 
 ```sh
@@ -179,6 +180,52 @@ The scenes `hot_keys`, `successor` and `kept_batch` try these. [Their page](chan
 | 109 | Once all devices have joined a successor, it shows each value once, and none that one of them had replaced or deleted. | "successor shows a replaced value", "successor has a surplus value", "replicas differ" | successors | [node/successors_copies/firm.rs](../crates/kinfold-core/tests/node/successors_copies/firm.rs) |
 | 110 | To keep one orphan of a batch keeps all of that batch, and nothing else. | "batch in part", "saved again" | kept_batch | [node/batches.rs](../crates/kinfold-core/tests/node/batches.rs) |
 
+### More on saving and removing
+
+| | Promise | Checks of the record | Tried by | Tests |
+| --- | --- | --- | --- | --- |
+| 111 | No save descends from another device's pending one, so an edit settles none of a thief's later writes. That holds once all devices have upgraded. | | | `a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_writes` |
+| 112 | A `put_many` or `put_all` that is refused has saved nothing. | | | `values_that_are_saved_all_or_none_take_no_other_save_with_them`, and `test_a_refused_put_many_saves_nothing` in Python |
+| 113 | A new seat repeats a batch whole, or leaves all of it as orphans. | | | [node/carrying.rs](../crates/kinfold-core/tests/node/carrying.rs) |
+| 114 | A removed device's batch is completed if an edit by 0.9.0 has settled a part, and a moved value keeps a name meanwhile. | | | [node/ending.rs](../crates/kinfold-core/tests/node/ending.rs) |
+| 115 | A save beside such batches reads no history of its own keys. | | | `a_batch_reads_no_history_of_its_own_keys_to_look_for_moves` |
+| 116 | A device that has slept through a compaction shows a renamed value under a name, or answers `busy`. | | | `a_sleeper_that_has_only_half_of_a_rename_says_that_it_is_catching_up` |
+| 117 | A phone's full disk fails no read, and gives no receipt. | | | [node/disks.rs](../crates/kinfold-core/tests/node/disks.rs) |
+| 118 | A draft with saves has not caught up. | | | `a_draft_with_saves_has_not_caught_up` |
+| 119 | Replicas of a draft that was founded twice take nothing from each other. | | | [node/foundings.rs](../crates/kinfold-core/tests/node/foundings.rs) |
+| 120 | A guardian from a snapshot of its whole disk gives up all its seats once a peer shows what it has forgotten. | | | [node/seats/snapshots.rs](../crates/kinfold-core/tests/node/seats/snapshots.rs) |
+| 121 | No other device's addition outlives a removal of the same phone. | | | [node/removals.rs](../crates/kinfold-core/tests/node/removals.rs) |
+| 122 | `review` lists a removed device's write that settled late. | | | `a_thiefs_write_that_a_late_closing_settles_is_listed_for_review` |
+| 123 | A revocation that reaches no mailbox can be passed by hand. | | | `a_revocation_that_reaches_no_mailbox_of_its_ward_can_be_passed_by_hand` |
+| 124 | `health` asks for a deal once the dealer has been removed. | | | [cli/care.rs](../crates/kinfold-cli/tests/cli/care.rs) |
+| 125 | After two lost waits a guardian is asked again, and its second yes needs no relay. | | | `guardians_attest_no_wait_to_each_other_but_a_second_yes_needs_no_relay` |
+| 126 | A look-up doubts the keys until a removal or a new key has ended. | | | [node/sign_in/removals.rs](../crates/kinfold-core/tests/node/sign_in/removals.rs) |
+| 127 | A phone notices a mailbox that lacks a commit or a pending save that it had shown or confirmed. | | | [node/wakes/generations.rs](../crates/kinfold-core/tests/node/wakes/generations.rs) |
+| 128 | Once all devices have upgraded, a phone of an earlier release is not added, and gets a recovery's keys only after its upgrade. | | | [node/space/lists.rs](../crates/kinfold-core/tests/node/space/lists.rs) |
+
+### More on cells and relays
+
+| | Promise | Checks of the record | Tried by | Tests |
+| --- | --- | --- | --- | --- |
+| 129 | A cell forgets a mailbox only after 90 days without use, and none while a site is away. | | | [relay/twins/tests/lapses.rs](../crates/kinfold-core/src/relay/twins/tests/lapses.rs) |
+| 130 | An overloaded cell answers `busy` at its door, and still takes uploads. | | | [relay/twins/tests/overload.rs](../crates/kinfold-core/src/relay/twins/tests/overload.rs) |
+| 131 | A relay that stays late makes way for a twin that is in time. | | | [relay/twins/tests/lateness.rs](../crates/kinfold-core/src/relay/twins/tests/lateness.rs) |
+| 132 | A cell is not `whole` while a relay is full, hung or too slow. | | | [relay/twins/tests/wholeness.rs](../crates/kinfold-core/src/relay/twins/tests/wholeness.rs) |
+| 133 | No burst or restore overfills a cell, and one at its limit takes deletes. | | | [relay/twins/tests/room.rs](../crates/kinfold-core/src/relay/twins/tests/room.rs) |
+| 134 | A cell mends rot from its twins, and keeps all that is signed of a damaged mailbox. | | | [relay/twins/tests/mending.rs](../crates/kinfold-core/src/relay/twins/tests/mending.rs) |
+| 135 | Twins keep to one of two machines with the same key, and a relay refuses another cell's or signer's folder. | | | [sockets/cells/layouts.rs](../crates/kinfold/tests/sockets/cells/layouts.rs), [sockets/cells/files.rs](../crates/kinfold/tests/sockets/cells/files.rs) |
+| 136 | No import makes a mailbox current, and a relay does not start after its final import. | | | [relay/twins/tests/imports.rs](../crates/kinfold-core/src/relay/twins/tests/imports.rs), `a_relay_does_not_start_after_its_import` |
+| 137 | A cell of commit 1f96463d is upgraded one site at a time. | | | In part: `a_cell_starts_on_its_folders_and_serves_the_journal`, `in_a_rolling_upgrade_new_goods_hear_busy_until_two_twins_know_them` |
+| 138 | All that links make a relay hold counts against one budget. | | | [relay/twins/tests/floods.rs](../crates/kinfold-core/src/relay/twins/tests/floods.rs) |
+| 139 | A relay notices synced records that are damaged or missing, and relies on nothing that a failed sync has left. | | | [disk/depot_losses.rs](../crates/kinfold/tests/disk/depot_losses.rs) |
+| 140 | After a panic a relay opens its disk again, and refuses only the journal that caused it. | | | `a_relay_opens_its_disk_again_after_a_panic`, `no_sync_counts_after_a_panic_and_only_its_journal_is_refused_afterwards` |
+| 141 | Relays that share `banned_file` lose no ban. | | | `relays_that_share_a_list_by_any_name_take_turns_at_it` |
+| 142 | A value leaves the store only once its object has been read back. Only the bucket's own 404, or wrong bytes, count as a loss. | | | [bucket/tests/s3.rs](../crates/kinfold/src/bucket/tests/s3.rs) |
+| 143 | A bucket that keeps versions gets no value, and no other user can read a `folder`. | | | `a_bucket_that_keeps_versions_is_given_no_value`, `no_other_user_can_enter_a_relays_part_of_a_folder` |
+| 144 | A phone hears that its provider has refused its token. | | | `a_phone_hears_that_its_token_is_rejected_until_it_has_a_new_one` |
+| 145 | Safari gets no silent push. | | | `safari_gets_only_visible_pushes` |
+| 146 | A relay's CPU, writes and rounds for each save are as the changelog says. | | | not checked: no run here measures them |
+
 ## What the record can catch
 
 `--doctor` plants a lie for each new check, and each was caught. Three of the planted bugs of cells were also built into the program, and the scenes played on one cell:
@@ -195,14 +242,67 @@ The third bug needs a kill within one pull, so it is left to the simulator's aud
 
 Disks here are in memory and no power is cut, so the record cannot tell a synced write from one that is not. A cut between relays holds bytes back in a proxy, so it does not fire the kernel's timers.
 
+A model read the rules for one that could never fail, and found none. These judge less than their rows say. It tried the first two by changing a record, and only read the others.
+
+| Row | What passes |
+| --- | --- |
+| 72 | A look-up with an invented epoch and invented keys. "wrong keys" compares only the epochs that some `status` has shown. |
+| 43 | A restore whose exports fail with 3 to 7, if the draft's own fail too. Nothing demands that they succeed. In the one record that was read for this, all 34 did. |
+| 1, 8 | Three guardians where the threshold is four. "acknowledged early" and "partial recovery" always ask for three, and the first also counts former guardians. |
+| 37 | A large value that takes the quota's last 1/32. The rule judges only a `full` that comes too soon. |
+| 40 | A large value that crosses a metered link, or a read that does not say that one waits. The rule judges only that no read says so in a calm. |
+| 14 | A relay or phone that exits without a panic, if its disk has been full since the last calm. |
+
+For the rows 10, 18, 19, 21, 22, 37, 40, 43, 58, 60, 100 and 110, a try is a run that has the feature. So a run with a quota counts for row 37 even if no journal has filled.
+
 ## Findings
 
 | Finding | Cause | State |
 | --- | --- | --- |
 | With a bucket and `window_bytes` of 256 KiB, an idle service told a lone new device `busy` in every wake. 27 MB took over 150 s (seed 84413519). No answer was wrong. | Each read from the bucket counts as 512 KiB or more, and those that a transfer had kept counted against its next. The default is 256 MiB. | Fixed: it drops its own before it is refused. Leaving them out of the count would have loosened the bound. Two guardians' first wakes on a cell, for 40 values of 0.2 to 1.2 MB, took 13 s each before, and 0.2 and 0.3 s after. The long scenes with a bucket may draw `narrow` again. Both held with it, once each, and the first also did on the old program. |
 | A reader uploaded 1.6 MB to an emptied site, whose twin had just been killed too. | The check was too wide: the manual promises no upload only while both twins can refill it. | It now passes over a lost disk whose twin fails too ([the checks](changed-checks/record-check.md#two-checks-of-0100)). |
+| A cell answered `full` with its disks 3% used (seeds 865234161 and 66788457). | A relay of a cell reads the size of its disk only at its start, and takes half of that as its limit. | Open at 062c1dbe. Restart a relay after its disk has grown. See [below](#a-disk-that-has-grown). |
 
-## The runs before the last changes
+## The runs at 062c1dbe
+
+A model ran the suite once on the release build, with the new seeds 865234141 to 865234165. It took 10 minutes, 10 runs at a time, on 32 cores with a load of up to 200.
+Twelve runs were on cells and thirteen on separate relays, of which two began on 0.9.0. They made 293,690 calls amid 7,147 faults.
+The faults were kills, pauses, cuts, wrong clocks, full disks, rot, lost objects, and wiped or old folders, of phones, relays and whole sites.
+
+**23 runs held, and 2 failed.** No run lost an acknowledged save, showed a wrong value or two commits, crashed or stalled. No run was repeated, and no rule or limit was changed.
+
+| Verdict | Promises | Rows |
+| --- | --- | --- |
+| Held in the record | 62 | Every row that has a rule, but 45 |
+| Broken | 1 | 45, whose rule "sync" also forbids `full` where no limit is set. No `sync` succeeded wrongly. |
+| Left to tests, which were not run for this page | 78 | The other rows with no rule |
+| Not checked | 5 | 12, 87, 98, 106 and 146 |
+
+The model also played one run of its own on a cell, to get a record in which to plant lies. That had the seed 66788457, 5,607 calls and 46 faults, and failed too.
+
+| Seed | What failed | Cause |
+| --- | --- | --- |
+| 865234161 | "sync": 50 wakes in 15 s heard `full` from the cell. | A new bug of the program: [a disk that has grown](#a-disk-that-has-grown). A relay started on a shrunken disk, which got its size back 0.2 s later. The answers ended when the relays next restarted. |
+| 66788457 | "sync": 114 calls in 26 s heard `full`. | The same. The answers ended when that relay restarted. |
+| 865234163 | No rule was broken, and 52 of 53 lies were caught. The lie for "order of values" could not be planted. | A mistake of the tool. It takes the first pair of settled values, and looks for the same pair again with the same `may_be_outdated`. That mark differed in the first pair alone. The rule caught a swap of a later pair in this record, and the tool's own lie in that of 865234161. |
+
+The suite leaves the last of these out of its own totals, and so printed 283,306 calls and 6,996 faults.
+Its upgrades switch all phones at once. So no run had a device of 0.9.0 beside an upgraded one, which is the case that 062c1dbe itself changes. Only tests judge that (rows 101, 114 and 115).
+
+### A disk that has grown
+
+The manual says that a relay of a cell answers `full` at half its disk, and tells the operator of a filling cell to add disk. It does not say that the relay must then restart.
+The tool meets this because it fills a disk by shrinking it. The model also showed it without the tool, on a cell from `kinfold up`, by saving eight values of 3 MB:
+
+| The relays' disks | Result |
+| --- | --- |
+| 24 MB at the start, and then grown to 600 MB | In both tries the saves stayed pending for 40 s, and `sync` exited with 6. After a restart all were acknowledged. |
+| 600 MB, one of them filled by a file at the start, which is then deleted | All were acknowledged. |
+| 600 MB | The same |
+
+Meanwhile `service status` showed each relay as 100% full, but called the cell whole without saying that it refuses saves. It says that only once a relay has reached its limit to the byte.
+
+## Earlier runs
 
 These ran on release builds from the day of the release, 7 and 10 at a time, on 32 cores with a load of 60 to 100. No run showed a wrong answer or a stall of the program.
 
@@ -212,7 +312,9 @@ These ran on release builds from the day of the release, 7 and 10 at a time, on 
 | 700835887 | 23, with 160,548 calls and 2,921 faults | 22 | The checker crashed on a token that the record had cut short. |
 
 Those three mistakes of the tool are mended. The seeds 84413537 and 700835893 then held, as did four more storms whose buckets lost 405 objects. The longest run of the second set took 428 s.
-Of the 106 promises, the record judges 56, tests alone cover 46, and 4 are not checked.
+
+At 7bd23392 the suite ran once, from seed 605321755, with two runs that begin on 0.9.0: 211,208 calls amid 4,988 faults. No rule was broken.
+One of the 25 runs still counts as failed: the lie for "order of values" could not be planted there either.
 
 ## The testers' cases
 
@@ -245,9 +347,4 @@ The 34 on thefts, data, buckets, pushes, sizes and the other bugs of 0.9.0 passe
 Of 271 controls, 268 pass. The others were changed for a rule, and their copies in `tools/cases/` pass:
 [`accept-after-request-blocks-move`](changed-checks/moves.md), [`unseated-phone-cannot-drop-copy`](changed-checks/invites.md) and [`housekeeping-cancels-deletion`](changed-checks/upgrades-and-controls.md).
 
-## At 7bd23392
-
-The suite ran once, from seed 605321755, with two runs that begin on 0.9.0: 211,208 calls amid 4,988 faults. No rule was broken. Of 110 promises, 63 held in the record, 43 have only tests, and 4 were not checked.
-One of the 25 runs still counts as failed: its record had no two settled values of a key, so the lie for "order of values" could not be planted.
-
-All 278 cases of earlier rounds passed. Of the 87 that were found on 1f96463d, `edit-of-pending-edit-leaves-first-value` failed, and `first-init-ignores-lost` could not set up, since no import makes a mailbox current. Its copy in `tools/cases/` passes. No controls were run.
+At 7bd23392, all 278 cases of earlier rounds passed. Of the 87 that were found on 1f96463d, `edit-of-pending-edit-leaves-first-value` failed, and `first-init-ignores-lost` could not set up, since no import makes a mailbox current. Its copy in `tools/cases/` passes. No controls were run.
