@@ -4,7 +4,33 @@ Each file here has one bug, with its own cost. These are the largest.
 
 ## Speed
 
-`kinfold fleet bench --cells 1`, release builds, three runs each in turns on 32 idle cores. The fixes were measured only together, and up to 273799b3.
+Release builds, three runs each in turns on 32 idle cores, with no warm-up. The benchmarks `life` and `relay` were f82ad153's for both, with each commit's own program as the relays.
+No run had a violation or a wrong answer.
+
+| | 1f96463d | f82ad153 | Ratio of medians |
+| --- | --- | --- | --- |
+| **`fleet bench`:** acknowledged facts for each CPU second | 167.0, 148.0, 156.6 | 152.9, 156.1, 151.5 | 0.98 |
+| Saves on time, % | 99.45, 99.28, 99.44 | 99.37, 99.44, 99.41 | |
+| The relays' CPU seconds | 28.3, 32.3, 30.4 | 30.9, 30.5, 31.4 | 1.01 |
+| The phones' CPU seconds | 79.4, 89.2, 84.4 | 86.8, 84.8, 87.4 | 1.03 |
+| The largest process, MiB | 209, 207, 202 | 212, 214, 208 | 1.02 |
+| **With `--cells 1`:** acknowledged facts for each CPU second | 135.0, 135.4, 126.5 | 125.2, 131.3, 136.4 | 0.97 |
+| Saves on time, % | 96.96, 96.85, 96.48 | 98.18, 97.63, 97.49 | |
+| The relays' CPU seconds | 49.4, 49.4, 53.1 | 49.2, 47.5, 45.9 | 0.96 |
+| The phones' CPU seconds | 74.9, 74.4, 79.6 | 84.5, 80.2, 77.0 | 1.07 |
+| The largest process, MiB | 197, 197, 196 | 203, 201, 200 | 1.02 |
+| **`life`,** at 57, 65 and 73 days: a lone relay's CPU for a person's day, ms | 20.95, 23.48, 24.32 | 18.58, 22.72, 20.92 | 0.89 |
+| Written, MB | 0.270, 0.194, 0.384 | 0.263, 0.282, 0.361 | 1.04 |
+| A returning guardian, ms | 14.06, 20.63, 19.49 | 15.75, 19.75, 16.34 | 0.84 |
+| Phones' CPU for a day, ms. Both have the phones of f82ad153. | 126.3, 134.3, 133.8 | 124.0, 137.7, 132.6 | 0.99 |
+| **`relay -- ceiling PROGRAM cores=4`,** with a site killed: saves a second | 5,545, 5,246, 6,074 | 6,720, 7,387, 7,682 | 1.33 |
+
+The main job's medians are 2 to 3% lower, inside the range of 1f96463d's runs, so three runs can neither show nor rule out a cost of that size.
+With a cell, the phones' median is 7% higher and just outside that range, which was not traced. The largest process has 2% more. A cell's ceiling and its saves on time are better in every run.
+
+### Earlier runs
+
+`kinfold fleet bench --cells 1`, in the same way, with the fixes up to 273799b3:
 
 | | 1f96463d | 273799b3 |
 | --- | --- | --- |
