@@ -7,7 +7,6 @@ import os
 import subprocess
 import sys
 
-# isort: split
 from cell import found_family, save
 from links import CONTROL, D, need
 
