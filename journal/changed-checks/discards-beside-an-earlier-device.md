@@ -11,3 +11,5 @@ The former set-up stands for an edit that arrives after its device has upgraded.
 **Second reader** (a model): looser. The set-up of three passing tests was changed because the product gave up what they demanded, which the known issues admit.
 Nothing now catches a discard that leaves a value with neither name, when all devices have upgraded and an earlier edit arrives late. The expected failure keeps that set-up, but it deletes the new name and never discards it. The swap and the large value are not played in it.
 To mend it, add an expected failure that discards.
+
+Five cases of a removed device's batch now share their set-up, in `removedbatch.py`. Their steps and verdicts are the same.

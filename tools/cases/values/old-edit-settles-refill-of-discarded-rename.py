@@ -1,69 +1,11 @@
 #!/usr/bin/env python3
 # An acknowledged value keeps a name (P1, P402), if the owner discards a removed device's rename of it and a device of 0.9.0 has edited a later put of that batch.
-import hot
-from hot import *
+import os
 
-old = os.environ["KINFOLD_090"]
+from removedbatch import discard, judge, leave_orphans
 
-
-def run(home, *words, data=None):
-    program = old if home == "laptop" else links.K
-    command = [program, "--home", f"{D}/{home}", "--json", "--quiet", *words]
-    return subprocess.run(command, input=data, capture_output=True, check=False)
-
-
-def short(*homes):
-    each(lambda home: run(home, "sync", "--at-most", "1s"), homes)
-
-
-def until(is_done, step, what):
-    for _ in range(30):
-        if is_done():
-            return
-        step()
-    need(False, what)
-
-
-links.run = hot.run = run
-KEYS = ("a", "b", "index", "will", "will2")
-show = lambda what, home: print(
-    what, {key: values(home, key, states=True) for key in KEYS}, flush=True
+leave_orphans(
+    "--put will2 precious --put will fresh --put index 1", {"laptop": os.environ["KINFOLD_090"]}
 )
-BATCH = os.environ.get("BATCH", "--put will2 precious --put will fresh --put index 1")
-family("ann", "laptop", "tablet", "desk")
-(
-    put("ann", "will", "precious"),
-    put("ann", "a", "A"),
-    put("ann", "b", "B"),
-    rounds("ann", "laptop", "tablet", "desk", count=2),
-)
-need(values("ann", "will", states=True) == [("precious", "acknowledged")], "the value")
-k("tablet", "apply", *BATCH.split())
-# The tablet is removed while its batch is pending. The laptop gets that through a relay which has missed the removal.
-links.relay_down(1), k("ann", "devices", "remove", "tablet")
-until(
-    lambda: k("ann", "operations")["operations"][-1]["state"] == "done",
-    lambda: (short("ann"), short(*G), short("ann")),
-    "the removal",
-)
-links.relay_up(1), links.relay_down(0)
-until(
-    lambda: links.state("laptop", "index") == "pending",
-    lambda: (short("tablet"), short("laptop")),
-    "the batch",
-)
-put("laptop", "other" if CONTROL else "index", "edit")
-links.relay_up(0)
-rounds("ann", count=2)
-show("before:", "ann")
-need(values("ann", "will2", states=True) == [("precious", "orphaned")], "the orphans")
-k("ann", *os.environ.get("ACT", "orphans --discard will2").split())
-rounds("ann", count=2)
-show("discarded:", "ann")
-rounds("laptop", "desk")  # Ann's phone is offline meanwhile.
-show("desk:", "desk")
-rounds("ann", "desk", "laptop", count=2)
-show("ann:", "ann"), show("laptop:", "laptop")
-recover("next", "ann", G[:3])
-show("recovered:", "next")
-verdict("precious" in values("next", "will") + values("next", "will2"))
+discard()
+judge(is_online=True)
