@@ -246,6 +246,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [The checks of 0.8.0's final code](checks-of-0.8.0.md)
 - [The promises of 0.10.0, and their checks](checks-of-0.10.0.md)
 - [The release checks of 0.10.0](release-of-0.10.0.md)
+- [The hot keys of 0.10.0](hot-keys-of-0.10.0.md)
 - [The switches that are off by default](switches.md)
 - [What the simulator missed](what-the-simulator-missed.md)
 
