@@ -4,7 +4,7 @@ Open, only partly traced, and with no expected failure yet. Found by the hostile
 
 **How it shows.** A device still holds nine replaced values after 130 calm days. No value is lost, and no answer is wrong.
 
-**What happened.** Four compactions wait at various times, and two are released, on days 156 and 174. On day 204, when the third is due, both devices object, and their cancel ends the fourth too.
+**What happened.** Space is released on days 156 and 174. On day 204 the next release is due, and four compactions wait. One fails its check, both devices object, and their cancel ends all four.
 A new compaction names as many bytes on day 234, but its 90 days outlast the story.
 
 **Cause.** A device checks a compaction again before it proposes the release (`release` in node/owner/space/compact.rs), and objects if that fails. A print shows that it did fail. Why `Survey::allows` says no is not traced.
