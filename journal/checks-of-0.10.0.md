@@ -347,4 +347,5 @@ The 34 on thefts, data, buckets, pushes, sizes and the other bugs of 0.9.0 passe
 Of 271 controls, 268 pass. The others were changed for a rule, and their copies in `tools/cases/` pass:
 [`accept-after-request-blocks-move`](changed-checks/moves.md), [`unseated-phone-cannot-drop-copy`](changed-checks/invites.md) and [`housekeeping-cancels-deletion`](changed-checks/upgrades-and-controls.md).
 
-At 7bd23392, all 278 cases of earlier rounds passed. Of the 87 that were found on 1f96463d, `edit-of-pending-edit-leaves-first-value` failed, and `first-init-ignores-lost` could not set up, since no import makes a mailbox current. Its copy in `tools/cases/` passes. No controls were run.
+At 062c1dbe, all 278 cases of earlier rounds passed, and 275 controls. Those three controls fail on 1f96463d too.
+Of the 87 that were found on 1f96463d, 85 passed, and 86 controls. `edit-of-pending-edit-leaves-first-value` failed. `first-init-ignores-lost` could not set up, since no import makes a mailbox current. Its copy in `tools/cases/` passes.

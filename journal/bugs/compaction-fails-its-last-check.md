@@ -1,6 +1,6 @@
 # A compaction fails its check only when its release is due
 
-Open, only partly traced, and with no expected failure yet. Found by the hostile simulator at 062c1dbe: `--cells --kind renames --seeds 36000515`. The seed passes at 6ebbfb12, with another story.
+Open, and only partly traced. Its seed is an expected failure. Found by the hostile simulator at 062c1dbe: `--cells --kind renames --seeds 36000515`. The seed passes at 6ebbfb12, with another story.
 
 **How it shows.** A device still holds nine replaced values after 130 calm days. No value is lost, and no answer is wrong.
 

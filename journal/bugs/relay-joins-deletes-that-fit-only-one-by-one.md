@@ -1,6 +1,6 @@
 # A relay joins deletes into a run for which no guardian has room
 
-Open, with no expected failure yet. Found by the hostile simulator at 062c1dbe: `--cells --kind disks --seeds 36000577`. It fails in the same way at 6ebbfb12.
+Open. Its seed is an expected failure. Found by the hostile simulator at 062c1dbe: `--cells --kind disks --seeds 36000577`. It fails in the same way at 6ebbfb12.
 
 **How it shows.** The quota is 2,048 bytes, and the journal holds 1,919. Its only device makes four deletes offline, 548 bytes in all. They stay pending, since each guardian answers them with a final `Full`.
 Nothing is lost, but the journal stays full.

@@ -10,6 +10,18 @@ fn a_late_closing_may_leave_out_a_fork_that_the_commit_rules_out() {
 }
 
 #[test]
+#[should_panic(expected = "never ends: Delete")]
+fn known_issue_deletes_that_fit_one_by_one_are_acknowledged() {
+    hold(Trials { kind: Kind::Disks, cells: true }, 36_000_577..36_000_578, &[]);
+}
+
+#[test]
+#[should_panic(expected = "130 days after they were replaced")]
+fn known_issue_devices_do_not_cancel_their_own_compaction() {
+    hold(Trials { kind: Kind::Renames, cells: true }, 36_000_515..36_000_516, &[]);
+}
+
+#[test]
 fn the_promises_hold_while_buckets_fail() {
     hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
 }
