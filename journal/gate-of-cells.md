@@ -225,9 +225,9 @@ The gate of 1,000 seeds of each kind on one commit is still not met.
 | --- | --- | --- |
 | ffa99de1 | 100 of each of the 17 kinds from 33000000, and 500 more of the first 12 | 5: [two](bugs/twins-hand-back-a-foreign-mailbox.md), [one of the simulator's own](changed-checks/a-simulated-index-cannot-rot.md), [one](bugs/replaced-note-of-a-wiped-device-stays.md), and `batches` 33000313, where phones kept sending to a full mailbox |
 | 7bd23392 | 150 of each kind from 34000000 | 2: [a relay's limit](bugs/small-relay-passes-its-limit.md), which was the checker's, and [a replaced value](bugs/replaced-value-is-never-dropped.md) |
-| 062c1dbe | 1,000 of each of 11 kinds from 36000000: `honest`, `liars`, `narrow`, `disks`, `deletes`, `moves`, `edits`, `repairs`, `snapshots`, `batches` and `renames`. The other six had not ended. | 5, in the table below |
+| 062c1dbe | 1,000 of each of the 17 kinds from 36000000 | 7, in the table below |
 
-None of those five is fixed.
+None of those seven is fixed, so the gate is not met.
 
 | Seed | Cause |
 | --- | --- |
@@ -236,3 +236,5 @@ None of those five is fixed.
 | `disks` 36000736 | The checker of wakes. It demands all that is on the dialled relay's disk. The two facts were on no other relay's and were never confirmed, so the cell rightly did not show them. It fails at 6ebbfb12 too. |
 | `snapshots` 36000889 | The simulator's `StoreDepot`. With rot in two mailboxes, forgetting one empties the whole store, while the other stays in the relay's cache. That one then adds rows to a mailbox which no longer opens. The depot on real disks forgets one bin at a time. |
 | `renames` 36000429 | The audit. A receipt was held in a move's former cell, and refused in the new one, at the same digest. All disks were then wiped, and the answer admitted its `Lost` gap. The audit counts no step from refused to lacking as a loss, and so excused nothing. |
+| `releases` 36000042 | Not traced. A relay keeps a mailbox of another cell. It is an expected failure. |
+| `pushes` 36000598 | Not traced. 830 frames are sent with nothing left to do. It is an expected failure. |

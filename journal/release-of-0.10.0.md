@@ -80,3 +80,4 @@ All 92 ran, on e1c8b5c1, and 91 were caught. One build has them all. It took 7 m
 | All 25 fuzzers, for 15 s each | f00f84ec | No find |
 | [The promises](checks-of-0.10.0.md), with 23 new seeds on cells and separate relays | f7466e0d | All held, in 246,860 calls under 6,997 faults. |
 | The same, with 23 further seeds | e1ef9b44 | **One failed:** [a replaced value showed](bugs/replaced-value-shows-beside-its-successor.md). |
+| `tools/check_install` | 040f1732 | Both installs run the demo and a service. |

@@ -12,13 +12,25 @@ fn a_late_closing_may_leave_out_a_fork_that_the_commit_rules_out() {
 #[test]
 #[should_panic(expected = "never ends: Delete")]
 fn known_issue_deletes_that_fit_one_by_one_are_acknowledged() {
-    hold(Trials { kind: Kind::Disks, cells: true }, 36_000_577..36_000_578, &[]);
+    hold_in_cells(Kind::Disks, 36_000_577..36_000_578);
 }
 
 #[test]
 #[should_panic(expected = "130 days after they were replaced")]
 fn known_issue_devices_do_not_cancel_their_own_compaction() {
-    hold(Trials { kind: Kind::Renames, cells: true }, 36_000_515..36_000_516, &[]);
+    hold_in_cells(Kind::Renames, 36_000_515..36_000_516);
+}
+
+#[test]
+#[should_panic(expected = "keeps a mailbox of another cell")]
+fn known_issue_a_relay_drops_the_mailboxes_of_another_cell() {
+    hold_in_cells(Kind::Releases, 36_000_042..36_000_043);
+}
+
+#[test]
+#[should_panic(expected = "frames were sent with nothing left to do")]
+fn known_issue_a_service_with_pushes_falls_silent() {
+    hold_in_cells(Kind::Pushes, 36_000_598..36_000_599);
 }
 
 #[test]
